@@ -34,7 +34,8 @@ pub async fn commit_beside(draft: Draft, mut sources: Vec<Draft>) -> Result<Comm
 pub fn commit(mut drafts: Vec<Draft>) -> BoxFuture<'static, Result<Vec<(Table, Commit)>>> {
     Box::pin(async move {
         check_only_read(&drafts).await?;
-        let has_part = |draft: &Draft| draft.operation.is_some() || !draft.reads.lock().is_empty();
+        let has_part =
+            |draft: &Draft| draft.effect.operation.is_some() || draft.conditions.has_reads();
         for draft in drafts.iter().filter(|it| !has_part(it)) {
             if let (Some(cut), Some(base)) = (&draft.cut, &draft.base) {
                 cut.note_only_read(base.table, base.mark);
@@ -81,7 +82,7 @@ pub(super) struct Write {
 impl Write {
     async fn new(writer: Writer, mut drafts: Vec<Draft>) -> Result<Self> {
         let only = drafts.iter().positions(Draft::has_written).exactly_one().ok();
-        let only = only.filter(|at| drafts[*at].offsets.is_none());
+        let only = only.filter(|at| drafts[*at].effect.offsets.is_none());
         let alone = only.and_then(|at| Some((at, drafts[at].alone.take()?)));
         let (mut redone, mut statement) = (Vec::new(), None);
         if let Some((at, alone)) = alone {
@@ -190,8 +191,8 @@ pub(super) struct Counts {
 impl Draft {
     pub(super) fn counts(&self) -> Counts {
         Counts {
-            added: self.overlay.added.iter().map(|live| live.file.rows).sum(),
-            removed: self.overlay.killed.len() + self.removed_live.len(),
+            added: self.effect.overlay.added.iter().map(|live| live.file.rows).sum(),
+            removed: self.effect.overlay.killed.len() + self.effect.removed_live.len(),
             keys_dropped: 0,
         }
     }
@@ -199,17 +200,17 @@ impl Draft {
     /// Its saved commit, once its writer has done its share of any upkeep that is overdue.
     async fn result(&self, saved: &Saved, mark: Mark, counts: Counts) -> (Table, Commit) {
         let counts = if saved.replayed { Counts::default() } else { counts };
-        if !self.unread.is_empty() {
-            let keys = self.unread.iter().map(|(keys, _)| keys.hashes().len() as u64).sum();
+        if !self.effect.unread.is_empty() {
+            let keys = self.effect.unread.iter().map(|(keys, _)| keys.hashes().len() as u64).sum();
             Box::pin(self.table.share_resolving(mark.version, keys)).await;
         }
         if !saved.replayed {
-            self.table.share_merging(mark.version, self.overlay.added.len() as u64).await;
+            self.table.share_merging(mark.version, self.effect.overlay.added.len() as u64).await;
         }
         let commit = Commit {
             replayed: saved.replayed,
             rows_added: counts.added,
-            rows_removed: self.unread.is_empty().then_some(counts.removed),
+            rows_removed: self.effect.unread.is_empty().then_some(counts.removed),
             keys_dropped: counts.keys_dropped,
             ..Commit::at(CommitId::new(self.table.id, saved.id.request), mark)
         };

@@ -3,18 +3,14 @@
 use std::sync::Arc;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
-use itertools::Itertools;
 use ledgerline_commit::Edit;
 use ledgerline_data::Reader;
-use ledgerline_format::{
-    Attached, Basis, Bounds, ByKey, Change, DataFile, Filter, IdSet, KeySet, Location,
-};
+use ledgerline_format::{Attached, Basis, Change, DataFile, Filter, IdSet, KeySet};
 
 use super::Draft;
-use super::rows::MOST_BOUNDS;
 use crate::stage::Stager;
 use crate::view::Overlay;
-use crate::{LiveFile, Operation, Plan, Result, TableView, invalid, writers};
+use crate::{LiveFile, Operation, Plan, Result, TableView};
 
 /// Each holds a file in memory.
 const REWRITES_AT_ONCE: usize = 4;
@@ -22,110 +18,70 @@ const REWRITES_AT_ONCE: usize = 4;
 impl Draft {
     /// The draft's own rows have no ids yet to be killed by, so their files are written again.
     pub(super) async fn drop_own_dead_rows(&mut self) -> Result<()> {
-        if self.overlay.killed.range_cardinality(Overlay::FIRST_ID..) == 0 {
+        if self.effect.overlay.killed.range_cardinality(Overlay::FIRST_ID..) == 0 {
             return Ok(());
         }
-        let (view, dead) = (self.peek().await?, Arc::new(self.overlay.killed.clone()));
-        let given = self.overlay.added.clone();
+        let (view, dead) = (self.peek().await?, Arc::new(self.effect.overlay.killed.clone()));
+        let given = self.effect.overlay.added.clone();
         let files = Vec::from_iter(given.iter().map(|live| survivors(&view, live, &dead)));
         let files = stream::iter(files).buffered(REWRITES_AT_ONCE).try_concat().await?;
         let spent = given.iter().filter(|live| dead.range_cardinality(live.row_range()) > 0);
-        spent.for_each(|live| self.spend(live));
-        let overlay = Arc::make_mut(&mut self.overlay);
+        spent.for_each(|live| self.effect.spend(live));
+        let overlay = Arc::make_mut(&mut self.effect.overlay);
         overlay.added.clear();
         overlay.killed.remove_range(Overlay::FIRST_ID..);
         self.add_files(files.into_iter());
         Ok(())
     }
 
-    /// Notes that one of its files is used up, and will not be committed.
-    pub(super) fn spend(&mut self, live: &LiveFile) {
-        if let Location::Own(name) = live.file.location {
-            self.spent.push(name);
-        }
-    }
-
-    /// A compaction has moved rows that an overwrite takes away. Their ids still find them.
-    pub(super) fn keep_files(&mut self) {
-        let overlay = Arc::make_mut(&mut self.overlay);
-        overlay.removed.clear();
-        overlay.killed |= std::mem::take(&mut self.removed_live);
-        self.removed_dead.clear();
-    }
-
     pub(super) fn edit(&self) -> Result<Edit> {
-        let read =
-            Some(self.reads.lock().clone()).filter(|reads| !reads.is_empty()).map(Filter::Or);
-        let seen = self.base.iter().map(|base| base.mark.version).chain(self.since);
-        let change =
-            self.change()?.map(|it| self.condition().into_iter().fold(it, Change::leaving_out));
+        let read = Some(self.conditions.reads.lock().clone())
+            .filter(|reads| !reads.is_empty())
+            .map(Filter::Or);
+        let seen = self.base.iter().map(|base| base.mark.version).chain(self.conditions.since);
         Ok(Edit {
             table: self.table.id,
             name: self.table.name().to_owned(),
-            change: change.map(Arc::new),
-            basis: seen.chain(self.filled_at).min().map(|version| Basis {
+            change: self.change()?.map(Arc::new),
+            basis: seen.chain(self.copied_at()).min().map(|version| Basis {
                 version,
                 read,
-                seen: self.seen.clone(),
+                seen: self.conditions.seen.clone(),
             }),
         })
     }
 
     fn change(&self) -> Result<Option<Change>> {
-        let Some(operation) = self.operation else { return Ok(None) };
-        self.token.iter().try_for_each(|token| writers::check_name(&token.name))?;
-        let spent = Vec::from_iter(self.spent.iter().copied().map(Location::Own));
-        if !self.overlay.added.iter().map(|live| &live.file.location).chain(&spent).all_unique() {
-            return Err(invalid("the same staged rows are given twice"));
-        }
-        let keys = KeySet::from_iter(self.keys.iter().copied());
-        let (by_key, taken) = self.by_key().unzip();
-        let claims_taken = self.claims_taken && !self.taken.is_empty();
+        let (Self { effect, conditions, .. }, copied) = (self, self.partial.copied.as_ref());
+        let Some(change) = effect.change()? else { return Ok(None) };
+        let (is_append, is_by_key) =
+            (change.operation == Operation::Append, change.by_key.is_some());
+        let keys = KeySet::from_iter(conditions.claims.iter().copied());
+        let claims_taken = conditions.claims_taken && !effect.taken.is_empty();
         // Of a write that does anything but append, the rows must all be claimed or listed.
-        let is_listed = operation == Operation::Append
-            || self.replaces.is_empty() && (by_key.is_some() || claims_taken);
+        let is_listed = is_append || conditions.replaces.is_empty() && (is_by_key || claims_taken);
         // An insert claims all its keys, and an empty list says so.
-        let is_insert = operation == Operation::Append && !keys.is_empty();
-        let appended = self.appended.clone().filter(|it| is_insert || is_listed && !it.is_empty());
-        let guard = self.guard();
-        let keeping = self.keeping.clone().filter(|_| by_key.is_some());
-        let (copied, kept) = keeping.map(|it| (it.any, it.all)).unzip();
-        Ok(Some(Change {
-            operation,
-            add: self.overlay.added.iter().map(|live| live.file.clone()).collect(),
-            remove: IdSet::clone(&self.overlay.removed),
-            kill: packed(&self.overlay.killed),
-            retire: packed(&self.removed_dead),
+        let is_insert = is_append && !keys.is_empty();
+        let appended =
+            effect.appended.clone().filter(|it| is_insert || is_listed && !it.is_empty());
+        let (guard, copied) = (self.guard(), copied.filter(|_| is_by_key));
+        let change = Change {
             keys: (!keys.is_empty()).then_some(Attached::Inline(keys)),
             claims_taken,
-            omitted: by_key.as_ref().and_then(|_| self.omitted()),
-            searched: self.searched(),
-            by_key,
-            inserts: guard.clone().filter(|_| operation == Operation::Append).map(|it| it.keys),
-            guard,
-            copied: copied.filter(|_| self.may_fill_again()),
-            kept: kept.flatten(),
             appended: appended.map(KeySet::from_iter),
-            spent: self.all_spent(),
-            taken: taken.unwrap_or_else(|| self.taken.clone()),
-            replaces: (!self.replaces.is_empty()).then(|| Filter::Or(self.replaces.clone())),
-            token: self.token.clone(),
-            by: self.table.lake.writer().options().author.clone(),
-            note: self.note.clone(),
-            offsets: self.offsets.clone().map(Arc::new),
-            definition: self.new_definition(),
+            inserts: guard.clone().filter(|_| is_append).map(|it| it.keys),
+            guard,
+            copied: copied.filter(|_| self.may_fill_again()).map(|it| it.any.clone()),
+            kept: copied.and_then(|it| it.all.clone()),
+            omitted: is_by_key.then(|| self.omitted()).flatten(),
+            searched: self.searched(),
+            replaces: (!conditions.replaces.is_empty())
+                .then(|| Filter::Or(conditions.replaces.clone())),
             premise: self.whole_premise(),
-            ..Change::default()
-        }))
-    }
-
-    /// The keys whose old rows it has not looked for, and their bounds.
-    fn by_key(&self) -> Option<(ByKey, Vec<Bounds>)> {
-        let writes = self.unread.iter().filter(|(keys, _)| !keys.hashes().is_empty());
-        let revision = writes.clone().map(|(_, revision)| *revision).min()?;
-        let hashes = writes.clone().flat_map(|(keys, _)| keys.hashes()).copied().collect();
-        let bounds = Vec::from_iter(writes.map(|(keys, _)| keys.bounds().clone()));
-        Some((ByKey::new(hashes, revision), Bounds::at_most(MOST_BOUNDS, &bounds)))
+            by: self.table.lake.writer().options().author.clone(),
+            ..change
+        };
+        Ok(Some(self.uncopied().into_iter().fold(change, Change::leaving_out)))
     }
 }
 
@@ -147,10 +103,4 @@ async fn survivors(view: &TableView, live: &LiveFile, dead: &Arc<IdSet>) -> Resu
     }
     let amends = file.amends;
     Ok(writer.finish().await?.into_iter().map(|file| DataFile { amends, ..file }).collect())
-}
-
-fn packed(ids: &IdSet) -> Option<Attached<IdSet>> {
-    let mut ids = ids.clone();
-    ids.optimize();
-    (!ids.is_empty()).then_some(Attached::Inline(ids))
 }

@@ -62,32 +62,27 @@ async fn require_whole_names(drafts: &[Draft]) -> Result<()> {
 
 impl Draft {
     pub(super) fn grows(&self) -> bool {
-        self.grown.as_ref().is_some_and(Grown::is_new)
-    }
-
-    /// The definition that its commit saves for the sake of its rows.
-    pub(super) fn new_definition(&self) -> Option<Arc<Definition>> {
-        self.grown.as_ref().filter(|it| it.is_new()).map(|it| it.definition.clone())
+        self.effect.grown.as_ref().is_some_and(Grown::is_new)
     }
 
     /// Whether it adds a name again that its earlier writes may have given values by. Its commit
     /// would then save only some of that name's values.
     fn may_split_a_name(&self) -> bool {
-        self.new_definition().is_some_and(|next| {
+        self.effect.new_definition().is_some_and(|next| {
             next.reads_from_revision == next.revision
-                && next.former_names.iter().any(|it| it.until > self.oldest_revision)
+                && next.former_names.iter().any(|it| it.until > self.conditions.oldest_revision)
         })
     }
 
     /// Whether this definition may have given the ids of its new columns to others.
     pub(super) fn is_outrun_by(&self, other: &Definition) -> bool {
-        self.grown.as_ref().is_some_and(|it| it.is_new() && it.covers(other.revision))
+        self.effect.grown.as_ref().is_some_and(|it| it.is_new() && it.covers(other.revision))
     }
 
     /// A version with the draft's columns. Unless that has [outrun](Self::is_outrun_by) the draft,
     /// its rows are null in the new ones.
     pub(super) fn with_own_columns(&self, mut view: View) -> View {
-        if let Some(grown) = &self.grown
+        if let Some(grown) = &self.effect.grown
             && (grown.is_new() || grown.saved.revision > view.definition.revision)
         {
             view.definition = grown.definition.clone();
@@ -118,9 +113,9 @@ impl Draft {
     pub(super) async fn make_room(&mut self, writes: &[&Grown], newest: Option<u32>) -> Result<()> {
         let seen = self.base.as_ref().map(|base| Grown::of(base.definition.clone()));
         let first = writes.first().map(|it| Grown::clone(it));
-        let Some(mut start) = self.grown.clone().or(seen).or(first) else { return Ok(()) };
-        let own = self.overlay.added.iter().map(|live| live.file.revision);
-        let own = own.chain(self.unread.iter().map(|(_, revision)| *revision));
+        let Some(mut start) = self.effect.grown.clone().or(seen).or(first) else { return Ok(()) };
+        let own = self.effect.overlay.added.iter().map(|live| live.file.revision);
+        let own = own.chain(self.effect.unread.iter().map(|(_, revision)| *revision));
         let newest = own.filter(|_| !self.grows()).chain(newest).max();
         if newest.is_some_and(|it| start.covers(it)) {
             start = Grown::of(self.table.lake.writer().latest_definition(self.table.id).await?);
@@ -129,14 +124,15 @@ impl Draft {
     }
 
     async fn regrow(&mut self, start: Grown, writes: &[&Grown]) -> Result<()> {
-        let all = Vec::from_iter(self.grown.iter().chain(writes.iter().copied()));
+        let all = Vec::from_iter(self.effect.grown.iter().chain(writes.iter().copied()));
         if !all.iter().all(|it| have_same_names(&it.saved, &start.saved)) {
             return Err(self.redefined().await?);
         }
         let shapes = Vec::from_iter(all.iter().map(|it| it.shape()));
         let to = start.with(shapes.iter().map(|it| it.schema().fields()))?;
-        if let Some(from) = self.grown.clone().filter(Grown::is_new) {
-            let mut filters = [&self.replaces[..], &self.reads.lock()].concat().into_iter();
+        if let Some(from) = self.effect.grown.clone().filter(Grown::is_new) {
+            let mut filters =
+                [&self.conditions.replaces[..], &self.conditions.reads.lock()].concat().into_iter();
             let keeps_ids =
                 from.saved == to.saved || from.definition.fields == to.definition.fields;
             if !keeps_ids && filters.any(|it| tests_from(&it, from.saved.next_column)) {
@@ -144,7 +140,7 @@ impl Draft {
             }
             self.translate(from, to.clone()).await?;
         }
-        self.grown = Some(to);
+        self.effect.grown = Some(to);
         Ok(())
     }
 
@@ -154,7 +150,7 @@ impl Draft {
     }
 
     async fn translate(&mut self, from: Grown, to: Grown) -> Result<()> {
-        let (mut given, mut files) = (self.given.clone(), Vec::new());
+        let (mut given, mut files) = (self.partial.given.clone(), Vec::new());
         let mut translation = Translation { draft: self, from, to, done: HashMap::new() };
         for write in &mut given {
             match write {
@@ -162,12 +158,13 @@ impl Draft {
                 Given::ByKey(write) => translation.write(write).await?,
             }
         }
-        files.extend(self.overlay.added.iter().map(|live| live.file.clone()));
+        files.extend(self.effect.overlay.added.iter().map(|live| live.file.clone()));
         translation.files(&mut files, false).await?;
-        let unread = self.unread.iter().map(|(keys, it)| (keys.clone(), translation.revision(*it)));
-        (self.unread, self.given) = (unread.collect(), given);
+        let unread =
+            self.effect.unread.iter().map(|(keys, it)| (keys.clone(), translation.revision(*it)));
+        (self.effect.unread, self.partial.given) = (unread.collect(), given);
         // The rows keep their order, and so the ids by which the draft has killed some of them.
-        Arc::make_mut(&mut self.overlay).added.clear();
+        Arc::make_mut(&mut self.effect.overlay).added.clear();
         self.add_files(files.into_iter());
         Ok(())
     }
@@ -176,7 +173,7 @@ impl Draft {
         Some(Translation {
             draft: self,
             from: from?,
-            to: self.grown.clone()?,
+            to: self.effect.grown.clone()?,
             done: HashMap::new(),
         })
     }
@@ -188,7 +185,7 @@ impl Draft {
         self.make_room(&Vec::from_iter(staged.iter().flat_map(|it| &it.grown)), newest).await?;
         for one in staged.iter_mut().filter(|it| it.by_key.is_none()) {
             if one.grown.is_some() && one.by.is_some() {
-                self.note_staged(&one.files, None)?;
+                self.effect.note_staged(&one.files, None)?;
             }
             if let Some(mut translation) = self.translation(one.grown.take()) {
                 translation.files(&mut one.files, false).await?;

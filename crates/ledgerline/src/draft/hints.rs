@@ -21,24 +21,25 @@ impl Draft {
     /// See [`Change::searched`](ledgerline_format::Change::searched).
     pub(super) fn searched(&self) -> Option<Filter> {
         use Operation::{Delete, Merge, Update};
-        let searched = Filter::Or(self.searched.clone());
+        let searched = Filter::Or(self.conditions.searched.clone());
         let is_short =
             !searched.nests_too_deep() && codec::body_bytes(&searched) <= MOST_SEARCHED_BYTES;
-        let may_have_any = self.has_read() && matches!(self.operation?, Delete | Update | Merge);
+        let may_have_any =
+            self.has_read() && matches!(self.effect.operation?, Delete | Update | Merge);
         (may_have_any && is_short).then_some(searched)
     }
 
     /// See [`Change::omitted`](ledgerline_format::Change::omitted).
     pub(super) fn omitted(&self) -> Option<Omitted> {
         let mut chunks = Vec::new();
-        for write in &self.given {
+        for write in &self.partial.given {
             let Given::ByKey(write) = write else { return None };
             chunks.extend(&write.chunks);
         }
         let given_by = chunks.iter().filter_map(|it| it.omissions.newest_definition());
-        let filled_by = self.keeping.as_ref().map(|it| &it.definition);
+        let filled_by = self.partial.copied.as_ref().map(|it| &it.definition);
         let definition = filled_by.or(given_by.max_by_key(|it| it.revision))?;
-        self.since.is_none().then(|| omitted_by(&chunks, definition))?
+        self.conditions.since.is_none().then(|| omitted_by(&chunks, definition))?
     }
 }
 

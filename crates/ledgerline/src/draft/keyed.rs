@@ -112,9 +112,11 @@ impl Draft {
         if let Some(version) = since {
             self.check_exists(version).await?;
         }
-        memory::check_keys(count(change.chunks.iter().map(|it| &it.keys).chain(&self.by_key)))?;
+        memory::check_keys(count(
+            change.chunks.iter().map(|it| &it.keys).chain(&self.conditions.keys),
+        ))?;
         let premise = std::mem::take(&mut change.premise);
-        if change.chunks.len() == 1 && self.grown.is_none() && change.grown.is_none() {
+        if change.chunks.len() == 1 && self.effect.grown.is_none() && change.grown.is_none() {
             self.replace(change).await?;
         } else {
             let mut draft = self.clone();
@@ -122,8 +124,8 @@ impl Draft {
             draft.replace(change).await?;
             *self = draft;
         }
-        self.premise.extend(premise);
-        self.since = self.since.into_iter().chain(since).min();
+        self.conditions.premise.extend(premise);
+        self.conditions.hold_since(since);
         Ok(())
     }
 
@@ -154,7 +156,7 @@ impl Draft {
 
     /// Whether a write that failed has made a serializable read, of no version that it is bound to.
     pub fn has_unbound_reads(&self) -> bool {
-        !self.has_read() && !self.reads.lock().is_empty()
+        !self.has_read() && self.conditions.has_reads()
     }
 
     async fn replace_chunk(&mut self, write: KeyedWrite) -> Result<()> {
@@ -168,8 +170,8 @@ impl Draft {
             false => write.clone(),
         };
         self.replace_unread(laid).await?;
-        self.must_fill |= lacks_required;
-        self.given.push(Given::ByKey(write));
+        self.partial.must_fill |= lacks_required;
+        self.partial.given.push(Given::ByKey(write));
         Ok(())
     }
 
@@ -189,24 +191,24 @@ impl Draft {
         for Written { keys, files, .. } in write.chunks {
             let removals = super::rows::with_keys(&self.view().await?, &keys, |_| true).await?;
             self.kill_keys(&keys, removals);
-            self.by_key.push(keys);
+            self.conditions.keys.push(keys);
             self.record(write.operation, files);
         }
         Ok(())
     }
 
     pub(super) async fn replace_unread(&mut self, write: KeyedWrite) -> Result<()> {
-        let earlier = self.overlay.added.last().map_or(0, |live| *live.row_range().end());
-        let newest = self.overlay.added.iter().map(|live| live.file.revision).max();
+        let earlier = self.effect.overlay.added.last().map_or(0, |live| *live.row_range().end());
+        let newest = self.effect.overlay.added.iter().map(|live| live.file.revision).max();
         for Written { keys, files, revision, omissions } in write.chunks {
             let own = self.own_rows_with(&keys).await?;
             // No committer sees the values of the draft's own rows that this write replaces.
             let is_stale = files.iter().any(|file| Some(file.revision) < newest);
-            self.must_fill |= own.min().is_some_and(|row| row <= earlier)
+            self.partial.must_fill |= own.min().is_some_and(|row| row <= earlier)
                 && omissions.left_out().is_some_and(|it| is_stale || !it.fields.is_empty());
-            Arc::make_mut(&mut self.overlay).killed |= own;
-            self.unread.push((keys.clone(), revision));
-            self.by_key.push(keys);
+            Arc::make_mut(&mut self.effect.overlay).killed |= own;
+            self.effect.unread.push((keys.clone(), revision));
+            self.conditions.keys.push(keys);
             self.record(write.operation, files);
         }
         Ok(())
@@ -214,12 +216,12 @@ impl Draft {
 
     /// A change by key supersedes no row of its own commit, so the draft must drop those itself.
     async fn own_rows_with(&self, keys: &Arc<Keys>) -> Result<IdSet> {
-        let mut files = self.overlay.added.clone();
+        let mut files = self.effect.overlay.added.clone();
         // Workers that share out the keys stage files whose bounds all overlap.
         let shares_a_key = |earlier: &Arc<Keys>| {
             earlier.hashes().iter().merge(keys.hashes()).tuple_windows().any(|(a, b)| a == b)
         };
-        let repeats = self.by_key.iter().any(shares_a_key);
+        let repeats = self.conditions.keys.iter().any(shares_a_key);
         files.retain(|it| (repeats || !it.file.amends) && keys.filter().may_match(&it.file.bounds));
         if files.is_empty() {
             return Ok(IdSet::new());

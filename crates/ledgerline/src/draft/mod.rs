@@ -1,12 +1,17 @@
 //! The writes to one table that will be one commit.
 //!
+//! A draft is an [`Effect`] on its table, and the [`Conditions`] on which that may be saved. [`edit`]
+//! makes a request of both, [`commit`](mod@commit) sends it, and [`rebase`] answers its refusals.
+//!
 //! A draft reads its table at most once, and only when it has to. Each write works on that view
 //! with the earlier writes laid over it, and changes the draft only once nothing more can fail.
 
 mod commit;
+mod conditions;
 pub mod counts;
 mod cut;
 mod edit;
+mod effect;
 mod fill;
 mod grow;
 mod hints;
@@ -27,24 +32,24 @@ pub mod together;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ledgerline_data::Keys;
-use ledgerline_format::{Bounds, DataFile, FileName, Filter, IdSet, Premise, Seen};
+use ledgerline_format::DataFile;
 use ledgerline_log::View;
 
 pub use commit::{commit, commit_beside, commit_one};
+use conditions::Conditions;
 pub use cut::SharedCut;
+use effect::Effect;
 pub use keyed::Keyed;
 pub(crate) use keyed::KeyedWrite;
-use partial::{Given, Keeping};
+use partial::{Given, Partial};
 use redo::Trail;
 pub use rows::distributed::{EditPlan, StagedEdits};
 
-use crate::grown::Grown;
 use crate::stage::{MOST_ENCLOSED_BYTES, MOST_LISTED_KEYS, Stager};
-use crate::view::{Overlay, Reads};
+use crate::view::Overlay;
 use crate::{
-    Alone, Definition, Error, Isolation, LiveFile, Note, Offsets, OnConflict, Operation, Reason,
-    Result, Staged, Table, TableId, TableView, Target, Token, Version, invalid,
+    Alone, Definition, Error, Isolation, LiveFile, Note, OnConflict, Operation, Reason, Result,
+    Staged, Table, TableId, TableView, Target, Token, Version, invalid,
 };
 
 /// A draft with more files than this encloses no others.
@@ -71,61 +76,14 @@ pub struct Draft {
     start: Option<View>,
     /// The tables with whose versions its own is known to be one snapshot.
     together: BTreeSet<TableId>,
-    spared: Vec<together::Spared>,
-    reads: Reads,
-    /// What else those reads depend on.
-    seen: Option<Box<Seen>>,
-    /// None until something is written.
-    operation: Option<Operation>,
-    token: Option<Token>,
-    note: Option<Arc<Note>>,
-    offsets: Option<Offsets>,
-    /// Present once a write has needed more or wider columns.
-    grown: Option<Grown>,
-    /// The oldest revision that its values were given by. A file that is written again forgets that.
-    oldest_revision: u32,
-    /// What its writes have taken from the definitions that they went by.
-    premise: Premise,
-    overlay: Arc<Overlay>,
-    /// The rows of the removed files that were live, and those that were dead.
-    removed_live: IdSet,
-    removed_dead: IdSet,
-    keys: Vec<u64>,
-    /// Whether `keys` has the key of every row that it takes away.
-    claims_taken: bool,
-    /// The keys of its writes by key while it has no base, each with the revision that it went by.
-    unread: Vec<(Arc<Keys>, u32)>,
-    /// The oldest version since which its keys must not have changed.
-    since: Option<Version>,
-    /// Its writes, while it has no base.
-    given: Vec<Given>,
-    /// Whether some of those need old values whatever the table holds.
-    must_fill: bool,
-    /// The version from which its commit has copied old values.
-    filled_at: Option<Version>,
-    /// That version's revision, by whose names it chose the values.
-    filled_by: Option<u32>,
-    /// The keys of all its writes by key.
-    by_key: Vec<Arc<Keys>>,
-    /// The keys of the rows that it appends without claiming them. None if they are many, or not all known.
-    appended: Option<Vec<u64>>,
-    /// Its own files that it has written again without their dead rows.
-    spent: Vec<FileName>,
-    /// The names of its staged changes by key, and of their files.
-    staged: BTreeSet<FileName>,
-    taken: Vec<Bounds>,
-    replaces: Vec<Filter>,
-    /// Cover the rows that its conditions have looked for, other than by keys that it claims.
-    searched: Vec<Filter>,
-    /// What its upserts keep, once they have copied that.
-    keeping: Option<Keeping>,
+    effect: Effect,
+    conditions: Conditions,
+    partial: Partial,
     /// Present if its one write may be redone.
     alone: Option<Alone>,
     on_conflict: OnConflict,
     /// Present if it may have to take some of its writes back.
     trail: Option<Trail>,
-    /// Cover the keys to which its one statement gives a first row.
-    inserted: Vec<Arc<Keys>>,
 }
 
 impl Draft {
@@ -137,44 +95,19 @@ impl Draft {
             base: None,
             start: None,
             together: BTreeSet::new(),
-            spared: Vec::new(),
-            reads: Reads::default(),
-            seen: None,
-            operation: None,
-            token: None,
-            note: table.lake.note(),
-            offsets: None,
-            grown: None,
-            oldest_revision: u32::MAX,
-            premise: Premise::default(),
-            overlay: Arc::default(),
-            removed_live: IdSet::new(),
-            removed_dead: IdSet::new(),
-            keys: Vec::new(),
-            claims_taken: true,
-            unread: Vec::new(),
-            since: None,
-            given: Vec::new(),
-            must_fill: false,
-            filled_at: None,
-            filled_by: None,
-            by_key: Vec::new(),
-            appended: Some(Vec::new()),
-            spent: Vec::new(),
-            staged: BTreeSet::new(),
-            taken: Vec::new(),
-            replaces: Vec::new(),
-            searched: Vec::new(),
-            keeping: None,
+            effect: Effect { note: table.lake.note(), ..Effect::default() },
+            conditions: Conditions::default(),
+            partial: Partial::default(),
             alone: None,
             on_conflict: OnConflict::Refuse,
             trail: None,
-            inserted: Vec::new(),
         }
     }
 
     pub fn alone(table: &Table) -> Self {
-        Self { token: table.token.clone(), ..Self::new(table, None, Isolation::default()) }
+        let mut draft = Self::new(table, None, Isolation::default());
+        draft.effect.token.clone_from(&table.token);
+        draft
     }
 
     /// A new draft of the same table, in the same transaction.
@@ -184,22 +117,24 @@ impl Draft {
 
     /// If it has a write: one with no rows, and the same writer and sequence.
     pub fn as_repeat(&self) -> Option<Self> {
-        let (token, operation) = (self.token.clone(), Some(Operation::Append));
-        self.has_written().then(|| Self { token, operation, ..self.emptied() })
+        let mut draft = self.emptied();
+        (draft.effect.token, draft.effect.operation) =
+            (self.effect.token.clone(), Some(Operation::Append));
+        self.has_written().then_some(draft)
     }
 
     /// Whether its commit failed on a batch that its writer has got past.
     pub async fn is_late_repeat<T>(&self, result: &Result<T>) -> Result<bool> {
-        self.table.is_late_repeat(self.token.as_ref(), result).await
+        self.table.is_late_repeat(self.effect.token.as_ref(), result).await
     }
 
     /// Whether it has no write, and is bound to no version.
     pub fn is_untouched(&self) -> bool {
-        self.operation.is_none() && self.start.is_none() && !self.has_read()
+        self.effect.operation.is_none() && self.start.is_none() && !self.has_read()
     }
 
     pub fn has_written(&self) -> bool {
-        self.operation.is_some()
+        self.effect.operation.is_some()
     }
 
     pub fn has_read(&self) -> bool {
@@ -207,8 +142,8 @@ impl Draft {
     }
 
     pub fn check_terms(&self, terms: &Terms) -> Result<()> {
-        terms.note.iter().try_for_each(|it| it.after(self.note.as_deref()).map(drop))?;
-        match (&self.token, &terms.token) {
+        terms.note.iter().try_for_each(|it| it.after(self.effect.note.as_deref()).map(drop))?;
+        match (&self.effect.token, &terms.token) {
             (Some(first), Some(second)) if first != second => {
                 Err(invalid("a transaction takes one writer and sequence for each table"))
             }
@@ -218,9 +153,10 @@ impl Draft {
 
     /// Call it only once a write has succeeded, or a batch that failed would count as saved.
     pub fn set_terms(&mut self, terms: &Terms) {
-        self.token = self.token.take().or_else(|| terms.token.clone());
-        if let Some(Ok(both)) = terms.note.as_ref().map(|it| it.after(self.note.as_deref())) {
-            self.note = Some(Arc::new(both));
+        self.effect.token = self.effect.token.take().or_else(|| terms.token.clone());
+        if let Some(Ok(both)) = terms.note.as_ref().map(|it| it.after(self.effect.note.as_deref()))
+        {
+            self.effect.note = Some(Arc::new(both));
         }
     }
 
@@ -230,24 +166,24 @@ impl Draft {
         if self.is_outrun_by(&ground.definition) {
             Box::pin(self.grow_from(ground.definition.clone())).await?;
         }
-        self.grown.take_if(|it| it.definition.revision <= ground.definition.revision);
+        self.effect.grown.take_if(|it| it.definition.revision <= ground.definition.revision);
         let mut view = self.laid_over(ground.clone())?;
         let leaves_out = self.left_out().is_some_and(|it| !it.among(view.definition()).is_empty());
         if leaves_out {
             Box::pin(self.refill(ground.clone())).await?;
-            view.overlay = self.overlay.clone();
+            view.overlay = self.effect.overlay.clone();
         }
         let mut removals = Vec::new();
-        for (keys, _) in &self.unread {
+        for (keys, _) in &self.effect.unread {
             // Its own rows with these keys are dead already, or came later.
             removals.push(rows::with_keys(&view, keys, |live| live.id < Overlay::FIRST_ID).await?);
         }
-        for ((keys, _), removals) in std::mem::take(&mut self.unread).iter().zip(removals) {
+        for ((keys, _), removals) in std::mem::take(&mut self.effect.unread).iter().zip(removals) {
             self.kill_keys(keys, removals);
         }
-        self.given.clear();
+        self.partial.given.clear();
         self.base = Some(ground);
-        view.overlay = self.overlay.clone();
+        view.overlay = self.effect.overlay.clone();
         Ok(view)
     }
 
@@ -268,12 +204,12 @@ impl Draft {
 
     fn laid_over(&self, ground: View) -> Result<TableView> {
         let base = self.with_own_columns(ground);
-        let files = self.overlay.added.iter().map(|live| &live.file);
-        self.check_fit(&base, files, self.unread.iter().map(|(_, revision)| *revision))?;
+        let files = self.effect.overlay.added.iter().map(|live| &live.file);
+        self.check_fit(&base, files, self.effect.unread.iter().map(|(_, revision)| *revision))?;
         let is_strict = self.isolation.max(base.definition.isolation) == Isolation::Serializable;
         let mut view = TableView::new(self.table.clone(), base);
-        view.overlay = self.overlay.clone();
-        view.reads = is_strict.then(|| self.reads.clone());
+        view.overlay = self.effect.overlay.clone();
+        view.reads = is_strict.then(|| self.conditions.reads.clone());
         Ok(view)
     }
 
@@ -295,9 +231,9 @@ impl Draft {
     pub(crate) async fn stager(&self) -> Result<Stager> {
         let seen = self.base.as_ref().map(|base| base.definition.clone());
         let stager = Stager::new(&self.table, seen.map(ledgerline_data::Shape::new)).await?;
-        let stager = self.grown.iter().cloned().fold(stager, Stager::growing);
+        let stager = self.effect.grown.iter().cloned().fold(stager, Stager::growing);
         // What it encloses stays in memory until it commits.
-        let added = &self.overlay.added;
+        let added = &self.effect.overlay.added;
         let enclosed =
             added.iter().filter_map(|live| live.file.enclosed()).map(|it| it.len() as u64);
         let is_full =
@@ -319,31 +255,32 @@ impl Draft {
     fn add(&mut self, staged: Vec<Staged>) -> Result<()> {
         self.check_ours(&staged)?;
         for Staged { keys, premise, .. } in &staged {
-            self.premise.extend(premise.clone());
-            self.appended = self.appended.take().zip(keys.as_ref()).and_then(|(mut all, more)| {
-                all.extend(more.as_slice());
-                (all.len() <= MOST_LISTED_KEYS).then_some(all)
-            });
+            self.conditions.premise.extend(premise.clone());
+            self.effect.appended =
+                self.effect.appended.take().zip(keys.as_ref()).and_then(|(mut all, more)| {
+                    all.extend(more.as_slice());
+                    (all.len() <= MOST_LISTED_KEYS).then_some(all)
+                });
         }
         let files = Vec::from_iter(staged.into_iter().flat_map(|staged| staged.files));
-        self.given.extend(self.base.is_none().then(|| Given::Append(files.clone())));
+        self.partial.given.extend(self.base.is_none().then(|| Given::Append(files.clone())));
         self.record(Operation::Append, files);
         Ok(())
     }
 
     /// Notes a write and its new files.
     fn record(&mut self, operation: Operation, files: Vec<DataFile>) {
-        self.alone.take_if(|_| self.operation.is_some());
-        let is_mixed = self.operation.is_some_and(|earlier| earlier != operation);
-        self.operation = Some(if is_mixed { Operation::Merge } else { operation });
+        self.alone.take_if(|_| self.effect.operation.is_some());
+        let is_mixed = self.effect.operation.is_some_and(|earlier| earlier != operation);
+        self.effect.operation = Some(if is_mixed { Operation::Merge } else { operation });
         let amends = matches!(operation, Operation::Update | Operation::Upsert | Operation::Merge);
         self.add_files(files.into_iter().map(|file| DataFile { amends, ..file }));
     }
 
     fn add_files(&mut self, files: impl Iterator<Item = DataFile>) {
-        let overlay = Arc::make_mut(&mut self.overlay);
+        let overlay = Arc::make_mut(&mut self.effect.overlay);
         for file in files {
-            self.oldest_revision = self.oldest_revision.min(file.revision);
+            self.conditions.oldest_revision = self.conditions.oldest_revision.min(file.revision);
             let first_row = overlay.next_row();
             overlay.added.push(LiveFile { id: first_row, first_row, file });
         }

@@ -15,18 +15,18 @@ impl Draft {
                  {LONGEST_SOURCE} bytes"
             )));
         }
-        if self.offsets.is_some() {
+        if self.effect.offsets.is_some() {
             return Err(invalid("a transaction moves the offsets of a table in one call"));
         }
-        self.offsets = Some(offsets);
-        self.operation.get_or_insert(Operation::Append);
+        self.effect.offsets = Some(offsets);
+        self.effect.operation.get_or_insert(Operation::Append);
         Ok(())
     }
 
     /// The log has no word of its own for this refusal.
     pub(super) fn lacks_room(&self, error: &Error) -> Option<Error> {
         let name = self.table.name();
-        (self.offsets.is_some() && *error == explain(name, Refusal::Malformed)).then(|| {
+        (self.effect.offsets.is_some() && *error == explain(name, Refusal::Malformed)).then(|| {
             invalid(format!(
                 "{name:?} holds {MOST_OFFSETS} offsets at most: remove those that are no longer used"
             ))

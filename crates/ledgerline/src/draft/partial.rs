@@ -21,7 +21,7 @@ use super::fill::{Filler, holds_any};
 use super::keyed::KeyedWrite;
 use super::omissions::Omissions;
 use super::redo::upserts;
-use crate::{Definition, Error, Operation, Reason, Result, Target};
+use crate::{Definition, Error, Operation, Reason, Result, Target, Version};
 
 /// A lock holds up every other writer, so it is taken only by a write that has lost this often.
 const LOSSES_BEFORE_A_LOCK: u32 = 3;
@@ -35,9 +35,21 @@ pub(super) enum Given {
     ByKey(KeyedWrite),
 }
 
+/// What a draft that has not read its table needs, to keep the values that its upserts leave out.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Partial {
+    pub given: Vec<Given>,
+    /// Whether some of those need old values whatever the table holds.
+    pub must_fill: bool,
+    pub copied: Option<Copied>,
+}
+
 /// The columns whose values a draft's upserts have copied from the old rows.
 #[derive(Clone, Debug)]
-pub(super) struct Keeping {
+pub(super) struct Copied {
+    /// The version that had those rows, and its revision.
+    pub version: Version,
+    pub revision: u32,
     /// Those that any row keeps, in whole or in part.
     pub any: LeftOut,
     /// Those that every row keeps whole. None if some key is deleted, or a row appended.
@@ -46,8 +58,8 @@ pub(super) struct Keeping {
     pub definition: Arc<Definition>,
 }
 
-impl Keeping {
-    fn of(writes: &[Given], definition: &Arc<Definition>) -> Self {
+impl Copied {
+    fn of(writes: &[Given], from: &View, definition: &Arc<Definition>) -> Self {
         let (mut kinds, mut are_all_rows) = (Vec::new(), true);
         for write in writes {
             let Given::ByKey(write) = write else {
@@ -66,14 +78,21 @@ impl Keeping {
         };
         let any = columns(&|column| kinds.iter().any(|kept| holds_any(column, kept)));
         let all = columns(&|column| kinds.iter().all(|kept| kept.contains(&column.id)));
-        Self { any, all: are_all_rows.then_some(all), definition: definition.clone() }
+        let (version, revision) = (from.mark.version, from.definition.revision);
+        Self {
+            version,
+            revision,
+            any,
+            all: are_all_rows.then_some(all),
+            definition: definition.clone(),
+        }
     }
 }
 
 impl Draft {
     /// What its upserts leave out, unless it has read the table.
     pub(super) fn left_out(&self) -> Option<LeftOut> {
-        let each = self.given.iter().filter_map(|write| match write {
+        let each = self.partial.given.iter().filter_map(|write| match write {
             Given::Append(_) => None,
             Given::ByKey(write) => write.left_out(),
         });
@@ -81,8 +100,13 @@ impl Draft {
     }
 
     /// The fields that must hold no value if it is to be saved.
-    pub(super) fn condition(&self) -> Option<LeftOut> {
-        self.left_out().filter(|_| self.filled_at.is_none())
+    pub(super) fn uncopied(&self) -> Option<LeftOut> {
+        self.left_out().filter(|_| self.copied_at().is_none())
+    }
+
+    /// The version from which it has copied old values.
+    pub(super) fn copied_at(&self) -> Option<Version> {
+        self.partial.copied.as_ref().map(|it| it.version)
     }
 
     /// The same write, with the values that it leaves out of the rows that the draft has so far.
@@ -104,7 +128,7 @@ impl Draft {
         view.reads = None;
         for chunk in &mut write.chunks {
             self.check_fit(view.log_view(), &chunk.files, [chunk.revision])?;
-            let filler = Filler::new(&view, &self.unread, &chunk.omissions);
+            let filler = Filler::new(&view, &self.effect.unread, &chunk.omissions);
             chunk.files = filler.fill(&chunk.files, only).await?;
         }
         Ok(write)
@@ -112,14 +136,16 @@ impl Draft {
 
     /// The same on top of this version, with none of its writes made yet.
     fn restarted(&self, version: View) -> Self {
-        let (overlay, unread, by_key, spent) = Default::default();
-        Self { start: Some(version), overlay, unread, by_key, spent, ..self.clone() }
+        let mut draft = Self { start: Some(version), ..self.clone() };
+        let Self { effect, conditions, .. } = &mut draft;
+        (effect.overlay, effect.unread, effect.spent, conditions.keys) = Default::default();
+        draft
     }
 
     /// Makes its writes again, with the values that they leave out of the rows of this version.
     pub(super) async fn refill(&mut self, version: View) -> Result<()> {
         let mut draft = self.restarted(version);
-        for write in self.given.clone() {
+        for write in self.partial.given.clone() {
             match write {
                 Given::Append(files) => draft.record(Operation::Append, files),
                 Given::ByKey(write) => draft.replace_unread(draft.fill(write).await?).await?,
@@ -132,7 +158,7 @@ impl Draft {
     /// What [`Self::refill`] would make of it, if it had been given only the changes of some keys.
     pub(super) async fn filled_for(&self, keys: &Arc<Keys>, version: View) -> Result<Self> {
         let mut draft = self.restarted(version);
-        for write in self.given.clone() {
+        for write in self.partial.given.clone() {
             match write {
                 Given::Append(files) => {
                     let (view, whole) = (draft.peek().await?, Omissions::default());
@@ -155,9 +181,9 @@ impl Draft {
 
     /// Makes its files ready to commit. It reads the table only if it is sure to have to.
     pub(super) async fn prepare(&mut self) -> Result<()> {
-        let seen = self.condition().zip(self.table.lake.logs().log(self.table.id).cached());
+        let seen = self.uncopied().zip(self.table.lake.logs().log(self.table.id).cached());
         let is_filled = seen.is_some_and(|(it, head)| head.state.table.may_have_values_in(&it));
-        match self.base.is_none() && (self.must_fill || is_filled) {
+        match self.base.is_none() && (self.partial.must_fill || is_filled) {
             true => Box::pin(self.fill_from_latest()).await,
             false => self.drop_own_dead_rows().await,
         }
@@ -165,11 +191,9 @@ impl Draft {
 
     pub(super) async fn fill_from_latest(&mut self) -> Result<()> {
         let latest = self.table.lake.logs().view(self.table.id, Target::Latest).await?;
-        self.filled_at = Some(latest.mark.version);
-        self.filled_by = Some(latest.definition.revision);
         // It does not keep the columns that its own commit adds.
         let columns = self.with_own_columns(latest.clone()).definition;
-        self.keeping = Some(Keeping::of(&self.given, &columns));
+        self.partial.copied = Some(Copied::of(&self.partial.given, &latest, &columns));
         self.refill(latest).await?;
         self.drop_own_dead_rows().await
     }
@@ -179,19 +203,19 @@ impl Draft {
         let Error::Conflict { table, reason: Reason::ReadChanged, .. } = error else {
             return false;
         };
-        self.condition().is_some() && table == self.table.name()
+        self.uncopied().is_some() && table == self.table.name()
     }
 
     /// Whether it guards its keys only because it has copied values.
     pub(super) fn may_fill_again(&self) -> bool {
-        self.filled_at.is_some() && self.since.is_none()
+        self.copied_at().is_some() && self.conditions.since.is_none()
     }
 
     pub(super) fn has_stale_values(&self, error: &Error) -> bool {
         let Error::Conflict { table, reason, version, .. } = error else { return false };
         // A definition that it has gone by already would refuse the next copy too.
-        let is_final =
-            reason.is_final() || *reason == Reason::Definition && Some(*version) <= self.filled_at;
+        let is_final = reason.is_final()
+            || *reason == Reason::Definition && Some(*version) <= self.copied_at();
         self.may_fill_again() && table == self.table.name() && !is_final
     }
 }

@@ -16,11 +16,14 @@ use crate::{Definition, Isolation, Result};
 impl Draft {
     /// That of its writes, and of the version that it has read or copied values from.
     pub(super) fn whole_premise(&self) -> Option<Arc<Premise>> {
-        let mut premise = self.premise.clone();
-        premise.extend(Premise { names_of: self.filled_by, ..Premise::default() });
+        let mut premise = self.conditions.premise.clone();
+        premise.extend(Premise {
+            names_of: self.partial.copied.as_ref().map(|it| it.revision),
+            ..Premise::default()
+        });
         if let Some(seen) = self.base.as_ref().map(|base| &base.definition) {
             // An expression's values are cast before they are written, so any may have been rounded.
-            let written = if self.overlay.added.is_empty() { &[] } else { &seen.fields[..] };
+            let written = if self.effect.overlay.added.is_empty() { &[] } else { &seen.fields[..] };
             premise.extend(Premise {
                 names_of: Some(seen.revision),
                 rounded: narrow_floats(written).chain(self.compared_floats(seen)).collect(),
@@ -29,13 +32,13 @@ impl Draft {
             });
         }
         // Keys are judged by their revision, but only by a committer that knows premises.
-        (!premise.is_empty() || !self.unread.is_empty()).then(|| Arc::new(premise))
+        (!premise.is_empty() || !self.effect.unread.is_empty()).then(|| Arc::new(premise))
     }
 
     /// If it has serializable reads, has it refused once the table loses a field, or this name.
     pub fn depend_on_names(&mut self, name: Option<String>) {
-        let base = self.base.as_ref().filter(|_| !self.reads.lock().is_empty());
-        self.seen = base.map(|base| {
+        let base = self.base.as_ref().filter(|_| self.conditions.has_reads());
+        self.conditions.seen = base.map(|base| {
             let rounded = self.compared_floats(&base.definition);
             Box::new(Seen { revision: base.definition.revision, name, rounded })
         });
@@ -43,22 +46,22 @@ impl Draft {
 
     /// The `float32` columns that its reads and ranges compare with numbers, which were rounded for it.
     fn compared_floats(&self, seen: &Definition) -> BTreeSet<ColumnId> {
-        let reads = self.reads.lock();
-        let filters = || reads.iter().chain(&self.replaces);
+        let reads = self.conditions.reads.lock();
+        let filters = || reads.iter().chain(&self.conditions.replaces);
         narrow_floats(&seen.fields).filter(|id| filters().any(|it| compares(it, *id))).collect()
     }
 
     /// Has it refused unless the table still has just the fields that it read.
     pub(super) fn depend_on_all_fields(&mut self) {
-        self.premise.fields_of = self.base.as_ref().map(|base| base.definition.revision);
+        self.conditions.premise.fields_of = self.base.as_ref().map(|base| base.definition.revision);
     }
 
     /// Whether a definition would refuse its writes, though each of their names means what it did.
     /// Making them again is then right, whether they came before that definition or after it.
     pub fn needs_remaking_for(&self, latest: &Definition) -> bool {
-        let revisions = self.unread.iter().map(|(_, revision)| *revision);
-        latest.keeps_names_of(revisions.fold(self.oldest_revision, u32::min))
-            && !self.premise.holds_in(latest)
+        let revisions = self.effect.unread.iter().map(|(_, revision)| *revision);
+        latest.keeps_names_of(revisions.fold(self.conditions.oldest_revision, u32::min))
+            && !self.conditions.premise.holds_in(latest)
     }
 
     /// The hash of its table's properties as last seen, if it has read nothing that would tell of others.

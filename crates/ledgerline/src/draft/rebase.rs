@@ -37,7 +37,7 @@ impl Draft {
             Reason::NewRows if !is_in_doubt => Unmet::NewRows,
             _ if self.must_copy_values(refusal) || self.has_stale_values(refusal) => Unmet::Values,
             Reason::SameKey if self.may_yield() => Unmet::Keys,
-            Reason::SameFile if !self.overlay.removed.is_empty() => Unmet::Files,
+            Reason::SameFile if !self.effect.overlay.removed.is_empty() => Unmet::Files,
             Reason::SameKey if self.lacks_claims() => Unmet::Bounds,
             _ => return None,
         })
@@ -114,7 +114,7 @@ impl Write {
                 self.is_in_doubt = false;
                 return Ok(Ok(Retry::AfterPasses(refusal)));
             }
-            Unmet::Files => named.for_each(Draft::keep_files),
+            Unmet::Files => named.for_each(|draft| draft.effect.keep_files()),
             Unmet::Bounds => {
                 drop(try_join_all(Vec::from_iter(named.map(Draft::claim_taken))).await?)
             }

@@ -164,7 +164,7 @@ impl Draft {
         removals.ids |= view.row_ids(&whole).await? - &*dead;
         self.kill(removals);
         self.claim(named_keys(&view, predicate));
-        self.searched.extend(unclaimed(&view, predicate));
+        self.conditions.searched.extend(unclaimed(&view, predicate));
         self.record(Operation::Delete, Vec::new());
         Ok(())
     }
@@ -196,7 +196,7 @@ impl Draft {
         }
         self.take_in(editor.finish().await?, Operation::Update, named_keys(&view, predicate))
             .await?;
-        self.searched.extend(unclaimed(&view, predicate));
+        self.conditions.searched.extend(unclaimed(&view, predicate));
         Ok(())
     }
 
@@ -214,7 +214,7 @@ impl Draft {
         (mut staged, range): (Staged, Option<Predicate>),
         planned_by: Arc<Definition>,
     ) -> Result<()> {
-        if self.grown.is_none() && staged.grown.is_none() {
+        if self.effect.grown.is_none() && staged.grown.is_none() {
             return self.replace_range(staged, range).await;
         }
         let planned_by = staged.grown.as_ref().map_or(planned_by, |it| it.definition.clone());
@@ -243,13 +243,13 @@ impl Draft {
         let ids = view.row_ids(&removed).await?;
 
         self.kill(removals);
-        let overlay = Arc::make_mut(&mut self.overlay);
+        let overlay = Arc::make_mut(&mut self.effect.overlay);
         let already_dead = (&ids & &*dead) - &overlay.killed;
         overlay.removed.extend(removed.iter().map(|live| live.id));
         overlay.killed -= &ids;
-        self.removed_live |= ids - &already_dead;
-        self.removed_dead |= already_dead;
-        self.replaces.push(filter_of(predicate.as_ref()));
+        self.effect.removed_live |= ids - &already_dead;
+        self.effect.removed_dead |= already_dead;
+        self.conditions.replaces.push(filter_of(predicate.as_ref()));
         self.record(Operation::Overwrite, staged.files);
         Ok(())
     }
@@ -265,24 +265,27 @@ impl Draft {
         editor.add_all(edits).await?;
         let edited = editor.finish().await?;
         let (ids, inserts) = (&edited.removals.ids, edited.inserted > 0);
-        if [&self.overlay.killed, &self.removed_live].iter().any(|set| !set.is_disjoint(ids)) {
+        if [&self.effect.overlay.killed, &self.effect.removed_live]
+            .iter()
+            .any(|set| !set.is_disjoint(ids))
+        {
             return Err(invalid("another write of this transaction changed these rows meanwhile"));
         }
         let affected = ids.len() + edited.inserted;
         let written = self.take_in(edited, how.operation, how.named_keys).await?;
         // Rows outside what it has read may have the keys that it inserts.
         if how.operation == Operation::Append || how.reads.is_some() && inserts {
-            written.into_iter().for_each(|keys| self.guard_written(keys, view.version()));
+            written.into_iter().for_each(|keys| self.conditions.guard(keys, view.version()));
         }
-        self.reads.lock().extend(how.reads);
-        self.searched.push(how.searched);
+        self.conditions.reads.lock().extend(how.reads);
+        self.conditions.searched.push(how.searched);
         self.alone.iter().for_each(|alone| alone.run.rows.store(affected, Relaxed));
         Ok(affected)
     }
 
     /// Says that its next write is its only one.
     pub fn stand_alone(&mut self, alone: Alone) {
-        if self.operation.is_none() && self.trail.is_none() {
+        if self.effect.operation.is_none() && self.trail.is_none() {
             self.trail = alone.statement.is_ok().then(Trail::new);
             self.alone = Some(alone);
         }
@@ -309,9 +312,9 @@ impl Draft {
         if self.alone.is_some()
             && (inserted > 0 || self.alone.iter().any(|it| it.statement.is_err()))
         {
-            self.inserted.extend(written.clone());
+            self.conditions.inserted.extend(written.clone());
         }
-        self.keys.extend(written.iter().flat_map(|it| it.hashes()).copied().map(KeySet::claim));
+        self.conditions.claim(written.iter().flat_map(|it| it.hashes()).copied());
         self.kill(removals);
         self.claim(named);
         self.trail.iter_mut().zip([causes]).for_each(|(trail, causes)| trail.causes = causes);
@@ -323,10 +326,10 @@ impl Draft {
         match named {
             Named::Keys(hashes) => {
                 let claims = || hashes.iter().copied().map(KeySet::claim);
-                self.keys.extend(claims());
+                self.conditions.claims.extend(claims());
                 self.trail.iter_mut().for_each(|trail| trail.named.extend(claims()));
             }
-            Named::Within(range) => self.replaces.push(range),
+            Named::Within(range) => self.conditions.replaces.push(range),
         }
     }
 
@@ -334,38 +337,42 @@ impl Draft {
     pub async fn claim_taken(&mut self) -> Result<()> {
         let Some(base) = self.base.clone().filter(|_| self.lacks_claims()) else { return Ok(()) };
         let view = TableView::new(self.table.clone(), base);
-        let (ids, near) = (&self.overlay.killed | &self.removed_live, Filter::within(&self.taken));
+        let (ids, near) = (self.effect.rows_taken(), Filter::within(&self.effect.taken));
         let claim = |(key, _)| KeySet::claim(key);
-        view.keys_of_rows(ids, &near, |keys| self.keys.extend(keys.into_iter().map(claim))).await?;
-        self.claims_taken = true;
+        view.keys_of_rows(ids, &near, |keys| {
+            self.conditions.claims.extend(keys.into_iter().map(claim))
+        })
+        .await?;
+        self.conditions.claims_taken = true;
         Ok(())
     }
 
     pub fn lacks_claims(&self) -> bool {
-        !self.claims_taken && self.base.as_ref().is_some_and(|base| !base.definition.key.is_empty())
+        !self.conditions.claims_taken
+            && self.base.as_ref().is_some_and(|base| !base.definition.key.is_empty())
     }
 
     pub fn kill(&mut self, Removals { ids, bounds, keys, .. }: Removals) {
         let claimed = keys.as_ref().filter(|keys| keys.len() as u64 <= MOST_CLAIMS);
-        self.claims_taken &= claimed.is_some();
-        self.keys.extend(claimed.into_iter().flatten().map(|(key, _)| KeySet::claim(*key)));
+        self.conditions.claims_taken &= claimed.is_some();
+        self.conditions.claim(claimed.into_iter().flatten().map(|(key, _)| *key));
         self.trail.iter_mut().zip(keys).for_each(|(trail, keys)| trail.taken.extend(keys));
-        Arc::make_mut(&mut self.overlay).killed |= ids;
+        Arc::make_mut(&mut self.effect.overlay).killed |= ids;
         self.bound_taken(bounds);
     }
 
     /// Takes away the rows of some keys, and claims every one of those, found or not.
     pub fn kill_keys(&mut self, keys: &Keys, removals: Removals) {
-        let claims_taken = self.claims_taken;
+        let claims_taken = self.conditions.claims_taken;
         self.kill(removals);
-        self.keys.extend(keys.hashes().iter().copied().map(KeySet::claim));
-        self.claims_taken = claims_taken;
+        self.conditions.claim(keys.hashes().iter().copied());
+        self.conditions.claims_taken = claims_taken;
     }
 
     fn bound_taken(&mut self, bounds: BTreeMap<FileId, Bounds>) {
         let older = bounds.into_iter().filter(|(file, _)| *file < Overlay::FIRST_ID);
-        self.taken.extend(older.map(|(_, bounds)| bounds));
-        self.taken = Bounds::at_most(MOST_BOUNDS, &self.taken);
+        self.effect.taken.extend(older.map(|(_, bounds)| bounds));
+        self.effect.taken = Bounds::at_most(MOST_BOUNDS, &self.effect.taken);
     }
 }
 

@@ -57,8 +57,8 @@ pub async fn catch_up_with_reads(
         edit.basis.iter_mut().for_each(|basis| basis.read = None);
         pass_over_new_rows(&mut edit);
         writer.validate_reads(vec![edit]).await?;
-        draft.look_at_new_rows(&AtomicU64::new(draft.since.unwrap_or_default())).await?;
-        draft.since = draft.base.as_ref().map(|base| base.mark.version);
+        draft.look_at_new_rows(&AtomicU64::new(draft.conditions.since.unwrap_or_default())).await?;
+        draft.conditions.since = draft.base.as_ref().map(|base| base.mark.version);
     }
     Ok(())
 }
@@ -73,13 +73,17 @@ impl Draft {
     /// Whether it has read this version, and its `since` is older.
     pub(super) fn has_read_since(&self, version: Version) -> bool {
         let read = self.base.as_ref().map(|base| base.mark.version);
-        self.since.zip(read).is_some_and(|(since, read)| since < version && version <= read)
+        self.conditions
+            .since
+            .zip(read)
+            .is_some_and(|(since, read)| since < version && version <= read)
     }
 
     pub(super) fn guard(&self) -> Option<Guard> {
-        self.since.or(self.filled_at)?;
-        let writes = Vec::from_iter(self.by_key.iter().filter(|keys| !keys.hashes().is_empty()));
-        let mut bounds = self.taken.clone();
+        self.conditions.since.or(self.copied_at())?;
+        let writes =
+            Vec::from_iter(self.conditions.keys.iter().filter(|keys| !keys.hashes().is_empty()));
+        let mut bounds = self.effect.taken.clone();
         let mut filters = Vec::new();
         if writes.len() <= MOST_BOUNDS {
             filters.extend(writes.iter().map(|keys| keys.filter().clone()));
@@ -120,8 +124,10 @@ impl Draft {
         let mut files = view.files(near).await?;
         files.retain(|live| *live.row_range().end() >= first);
 
-        let unread = self.unread.iter().flat_map(|(keys, _)| keys.hashes());
-        let claims = KeySet::from_iter(unread.copied().map(KeySet::claim).chain(self.keys.clone()));
+        let unread = self.effect.unread.iter().flat_map(|(keys, _)| keys.hashes());
+        let claims = KeySet::from_iter(
+            unread.copied().map(KeySet::claim).chain(self.conditions.claims.clone()),
+        );
         let shape = view.shape();
         let columns = [shape.key_names(), vec![ROW_ID_COLUMN.to_owned()]].concat();
         let reader = Reader::new(shape, &columns, None)?;

@@ -1,17 +1,16 @@
 //! Changes by key that one process stages and another commits.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_data::Keys;
-use ledgerline_format::{Bounds, Change, DataFile, FileName, Filter, KeyHashes};
+use ledgerline_format::{Bounds, FileName, Filter, KeyHashes};
 use serde::{Deserialize, Serialize};
 
 use super::keyed::{KeyedWrite, Written};
 use super::omissions::Omissions;
 use super::{Draft, Keyed};
 use crate::stage::Stager;
-use crate::{Operation, Result, Rows, Staged, Table, Version, invalid};
+use crate::{Operation, Result, Rows, Staged, Table, Version};
 
 /// What a [`Staged`] needs, beside its files, to be a change by key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,7 +61,7 @@ impl Draft {
         since: Option<Version>,
     ) -> Result<()> {
         let is_plain = |it: &Staged| it.by_key.is_none() && it.grown.is_none();
-        if self.grown.is_none() && staged.iter().all(is_plain) {
+        if self.effect.grown.is_none() && staged.iter().all(is_plain) {
             return self.add(staged);
         }
         self.check_ours(&staged)?;
@@ -73,7 +72,7 @@ impl Draft {
                 draft.add(vec![one])?;
                 continue;
             };
-            draft.note_staged(&one.files, name)?;
+            draft.effect.note_staged(&one.files, name)?;
             let mut files = one.files.into_iter();
             let written = |chunk: Chunk| Written {
                 keys: Arc::new(
@@ -91,26 +90,4 @@ impl Draft {
         *self = draft;
         Ok(())
     }
-
-    /// Notes the names of a staged write whose files it may write again.
-    pub(super) fn note_staged(&mut self, files: &[DataFile], name: Option<FileName>) -> Result<()> {
-        let are_new =
-            names_of(files.to_vec()).into_iter().chain(name).all(|it| self.staged.insert(it));
-        if are_new { Ok(()) } else { Err(invalid("the same staged rows are given twice")) }
-    }
-
-    /// The files that its commit uses up without adding them, so that none can be committed later.
-    pub(super) fn all_spent(&self) -> Vec<FileName> {
-        let mut spent = self.spent.clone();
-        if !self.staged.is_empty() {
-            let mut known = names_of(self.overlay.added.iter().map(|it| it.file.clone()).collect());
-            known.extend(&self.spent);
-            spent.extend(self.staged.difference(&known));
-        }
-        spent
-    }
-}
-
-fn names_of(files: Vec<DataFile>) -> BTreeSet<FileName> {
-    Change::from(files).new_names().collect()
 }

@@ -57,7 +57,7 @@ impl Draft {
         let mut view = TableView::new(self.table.clone(), self.with_own_columns(other));
         (view.overlay, view.reads) = (own.overlay, own.reads);
         // There the rows of a file that it has removed may lie in others.
-        Arc::make_mut(&mut view.overlay).killed |= &self.removed_live;
+        Arc::make_mut(&mut view.overlay).killed |= &self.effect.removed_live;
         Ok(Some(view))
     }
 
@@ -77,17 +77,17 @@ impl Draft {
             first = commits.iter().map(first_of).fold(first, RowId::min);
         }
         let (taken, conflict) = (self.taken_from(first), conflict.clone());
-        self.spared.push(Spared { first, taken, conflict });
+        self.conditions.spared.push(Spared { first, taken, conflict });
         Ok(())
     }
 
     pub(super) fn check_spared(&self) -> Result<()> {
-        let broken = self.spared.iter().find(|it| self.taken_from(it.first) > it.taken);
+        let broken = self.conditions.spared.iter().find(|it| self.taken_from(it.first) > it.taken);
         broken.map_or(Ok(()), |it| Err(it.conflict.clone()))
     }
 
     fn taken_from(&self, first: RowId) -> u64 {
-        (&self.overlay.killed | &self.removed_live).range_cardinality(first..Overlay::FIRST_ID)
+        self.effect.rows_taken().range_cardinality(first..Overlay::FIRST_ID)
     }
 }
 

@@ -78,7 +78,7 @@ impl Revised {
         }
 
         let added = Vec::from_iter(view.overlay.added.iter().map(|live| live.file.clone()));
-        let own = Outline { added: &added, taken: &self.draft.taken };
+        let own = Outline { added: &added, taken: &self.draft.effect.taken };
         let due = ahead.pass(&mut self.effects, own, &backlog.commits, &new);
         let due = due.map_err(|(it, reason)| Error::conflict(&table, it.mark.version, reason))?;
         if !due.is_empty() {
@@ -133,7 +133,7 @@ impl Revised {
         let replaced = Some(added.remove_column(added.num_columns() - 1));
         let edit = Edit { removed, added: Some(added), replaced, inserted: 0 };
 
-        let operation = self.draft.operation.unwrap_or_default();
+        let operation = self.draft.effect.operation.unwrap_or_default();
         let mut editor = Editor::new(&self.draft, view, operation, false).await?;
         editor.follow_rows(u64::MAX);
         editor.add_all(stream::iter([Ok(edit)]).boxed()).await?;

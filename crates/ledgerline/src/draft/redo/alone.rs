@@ -35,11 +35,11 @@ impl Draft {
         Alone { statement, run }: &Alone,
     ) -> Result<(Arc<dyn Statement>, Trail), NotRedone> {
         // A last run may miss a new column, unless it is a merge, which may take all that its source has.
-        if !run.is_last || self.operation == Some(Operation::Merge) {
+        if !run.is_last || self.effect.operation == Some(Operation::Merge) {
             self.depend_on_all_fields();
         }
         let has_room = |trail: &Trail| {
-            trail.causes.is_some() && self.overlay.killed.len() <= Trail::most_rows()
+            trail.causes.is_some() && self.effect.overlay.killed.len() <= Trail::most_rows()
         };
         let trail = self.trail.take().filter(has_room).ok_or(NotRedone::TooLarge);
         let both = statement.clone().and_then(|statement| Ok((statement, trail?)));
@@ -76,13 +76,13 @@ impl Redoing {
         run: Run,
     ) -> Self {
         let Extent { only, inserts, .. } = statement.extent();
-        made.inserted = Vec::from_iter(inserts.clone());
+        made.conditions.inserted = Vec::from_iter(inserts.clone());
         // A write of a key that it looked for must conflict with it, whether or not it found a row.
         if let Some(keys) = only.as_ref().or(inserts.as_ref()) {
             let claims = || keys.hashes().iter().copied().map(KeySet::claim);
             trail.named.extend(claims());
-            made.keys.extend(claims());
-            made.claims_taken |= only.is_some();
+            made.conditions.claims.extend(claims());
+            made.conditions.claims_taken |= only.is_some();
         }
         Self { statement, run, made, trail: Some(trail), revised: None, ahead: None }
     }
@@ -235,7 +235,7 @@ impl Revised {
         if definition.isolation == Isolation::Serializable {
             return Err(self.stop(self.seen + 1, NotRedone::SourceChanged));
         }
-        let amends = !definition.key.is_empty() && !self.draft.overlay.added.is_empty();
+        let amends = !definition.key.is_empty() && !self.draft.effect.overlay.added.is_empty();
         Ok(Ahead::unseen(&self.effects, self.effects.inserted().collect(), amends))
     }
 
@@ -251,7 +251,7 @@ impl Revised {
         }
         let removed =
             if reach.inserts.is_empty() { keep_removed_files(&mut backlog) } else { Vec::new() };
-        if may_share_rows(&removed, &self.draft.taken) {
+        if may_share_rows(&removed, &self.draft.effect.taken) {
             return Err(self.stop(backlog.version, NotRedone::Rewritten));
         }
         match self.make_up_for(statement, &backlog, &removed).await {
@@ -273,7 +273,7 @@ impl Revised {
         let (shape, reach) = (base.shape(), reach_of(extent, &base));
         let missed = Missed::of(&backlog.commits, reach);
         let missed = missed.map_err(|it| self.stop(it.mark.version, NotRedone::Rewritten))?;
-        let operation = self.draft.operation.ok_or_else(never_begun)?;
+        let operation = self.draft.effect.operation.ok_or_else(never_begun)?;
         let mut editor =
             Editor::new(&self.draft, &base, operation, extent.inserts.is_some()).await?;
         editor.follow_rows(u64::MAX);

@@ -126,17 +126,17 @@ impl Revised {
         let base = draft.base.clone().ok_or_else(|| invalid("nothing has been read"))?;
         let base = TableView::new(draft.table.clone(), base);
         let Trail { mut taken, named: mut claims, causes } = trail;
-        let killed = std::mem::take(&mut Arc::make_mut(&mut draft.overlay).killed);
+        let killed = std::mem::take(&mut Arc::make_mut(&mut draft.effect.overlay).killed);
         taken.retain(|(_, id)| killed.contains(*id));
         let is_keyed = !base.definition().key.is_empty();
         if is_keyed && (taken.len() as u64) < killed.len() {
             let unknown = &killed - IdSet::from_iter(taken.iter().map(|(_, id)| *id));
             let note = |keys: Vec<_>| taken.extend(keys);
-            base.keys_of_rows(unknown, &Filter::within(&draft.taken), note).await?;
+            base.keys_of_rows(unknown, &Filter::within(&draft.effect.taken), note).await?;
         }
         let mut effects = Effects::default();
         effects.extend(&killed, taken, &causes.unwrap_or_default());
-        (draft.keys, draft.claims_taken) = (Vec::new(), is_keyed);
+        (draft.conditions.claims, draft.conditions.claims_taken) = (Vec::new(), is_keyed);
 
         let mut stored = None;
         if is_keyed && claims.len().max(killed.len() as usize) > MANY_CLAIMS {
@@ -167,7 +167,7 @@ impl Revised {
     /// The draft as it stands, with its undone rows among its own dead, but for the stored claims.
     fn as_it_stands(&self) -> Draft {
         let mut draft = self.draft.clone();
-        let overlay = Arc::make_mut(&mut draft.overlay);
+        let overlay = Arc::make_mut(&mut draft.effect.overlay);
         overlay.killed = self.effects.killed.clone();
         let files = std::mem::take(&mut overlay.added);
         for live in files {
@@ -175,17 +175,17 @@ impl Revised {
             undone.insert_range(first..first + live.file.rows);
             undone &= &self.effects.dropped;
             if undone.len() == live.file.rows {
-                draft.spend(&live);
+                draft.effect.spend(&live);
                 continue;
             }
-            let next = draft.overlay.next_row();
-            let killed = &mut Arc::make_mut(&mut draft.overlay).killed;
+            let next = draft.effect.overlay.next_row();
+            let killed = &mut Arc::make_mut(&mut draft.effect.overlay).killed;
             killed.extend(undone.iter().map(|place| next + place - first));
             draft.add_files([live.file].into_iter());
         }
-        draft.keys.clone_from(&self.claims);
+        draft.conditions.claims.clone_from(&self.claims);
         if self.stored.is_none() {
-            draft.keys.extend(self.effects.claims());
+            draft.conditions.claims.extend(self.effects.claims());
         }
         draft
     }
@@ -197,7 +197,7 @@ impl Revised {
     /// The draft as it stands, for a commit that is judged as any other draft's is.
     async fn into_draft(self) -> Result<Draft> {
         let (mut draft, table) = (self.as_it_stands(), self.base.table());
-        draft.keys.extend(self.stored_claims());
+        draft.conditions.claims.extend(self.stored_claims());
         draft.base = Some(table.lake.logs().view(table.id, Target::Version(self.seen)).await?);
         Ok(draft)
     }
@@ -208,11 +208,11 @@ impl Revised {
     /// So it kills those rows by the ids that they will get, on condition that no row is added first.
     async fn edit(&self, lock: Option<u64>, depend: impl FnOnce(&mut Edit)) -> Result<Edit> {
         let mut draft = self.as_it_stands();
-        let mut own = draft.overlay.killed.clone();
+        let mut own = draft.effect.overlay.killed.clone();
         own.remove_range(..Overlay::FIRST_ID);
         let next_row = self.next_row.filter(|_| !own.is_empty());
         match next_row {
-            Some(_) => Arc::make_mut(&mut draft.overlay).killed -= &own,
+            Some(_) => Arc::make_mut(&mut draft.effect.overlay).killed -= &own,
             None => draft.drop_own_dead_rows().await?,
         }
         let mut edit = draft.edit()?;
@@ -224,7 +224,7 @@ impl Revised {
         let Some(mut change) = edit.change.take().map(Arc::unwrap_or_clone) else {
             return Ok(edit);
         };
-        (change.lock, change.claims_taken) = (lock, draft.claims_taken);
+        (change.lock, change.claims_taken) = (lock, draft.conditions.claims_taken);
         edit.change = Some(Arc::new(self.with_sets_stored(change).await?));
         Ok(edit)
     }

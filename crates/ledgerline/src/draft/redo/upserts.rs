@@ -21,8 +21,8 @@ use crate::{NotRedone, Result, TableView, Target};
 /// Whether [`begin`] can take these drafts.
 pub fn can_begin(drafts: &[Draft]) -> bool {
     let upserts = drafts.iter().filter(|it| it.may_fill_again());
-    let rows: u64 = upserts.map(|it| it.overlay.next_row() - Overlay::FIRST_ID).sum();
-    rows <= Trail::most_rows() && drafts.iter().all(|it| it.since.is_none())
+    let rows: u64 = upserts.map(|it| it.effect.overlay.next_row() - Overlay::FIRST_ID).sum();
+    rows <= Trail::most_rows() && drafts.iter().all(|it| it.conditions.since.is_none())
 }
 
 /// Takes out the drafts that have copied values. After an error it has taken none.
@@ -48,18 +48,19 @@ fn reach_of<'a>(keys: &'a Keys, base: &'a TableView) -> Reach<'a> {
 
 impl Draft {
     /// Has a draft that has copied its values take away by id the rows that it copied them from.
-    async fn by_ids(self) -> Result<Self> {
-        let (given, reads, trail) = (Vec::new(), Reads::default(), Some(Trail::new()));
-        let mut draft = Self { given, reads, trail, ..self };
-        draft.drop_own_dead_rows().await?;
-        Box::pin(draft.view()).await?;
-        Ok(draft)
+    async fn by_ids(mut self) -> Result<Self> {
+        self.partial.given.clear();
+        (self.conditions.reads, self.trail) = (Reads::default(), Some(Trail::new()));
+        self.drop_own_dead_rows().await?;
+        Box::pin(self.view()).await?;
+        Ok(self)
     }
 }
 
 impl Upsert {
     async fn begin(given: Draft) -> Result<Self> {
-        let hashes = given.by_key.iter().map(|it| it.hashes()).kmerge().dedup().copied().collect();
+        let hashes =
+            given.conditions.keys.iter().map(|it| it.hashes()).kmerge().dedup().copied().collect();
         let keys = Arc::new(Keys::new(hashes, given.guard().map_or(Filter::ALL, |it| it.keys)));
         Ok(Self { revised: given.clone().by_ids().await?.revised().await?, given, keys })
     }
@@ -86,9 +87,12 @@ impl Upsert {
             let Revised { draft, effects, .. } = &mut self.revised;
             effects.undo(&missed, changed.hashes());
             let taken = part.trail.map(|it| it.taken).unwrap_or_default();
-            effects.extend(&part.overlay.killed, taken, &causes);
-            draft.add_files(part.overlay.added.iter().map(|live| live.file.clone()));
-            draft.taken = Bounds::at_most(MOST_BOUNDS, &[&draft.taken[..], &part.taken].concat());
+            effects.extend(&part.effect.overlay.killed, taken, &causes);
+            draft.add_files(part.effect.overlay.added.iter().map(|live| live.file.clone()));
+            draft.effect.taken = Bounds::at_most(
+                MOST_BOUNDS,
+                &[&draft.effect.taken[..], &part.effect.taken].concat(),
+            );
         }
         self.revised.has_made_up_for(&backlog);
         Ok(backlog.weight)
@@ -98,7 +102,7 @@ impl Upsert {
         let reach = reach_of(&self.keys, &self.revised.base);
         let mut edit = self.revised.edit(lock, |edit| edit.depend_on(reach)).await?;
         if let Some(change) = &mut edit.change {
-            Arc::make_mut(change).was_by_key = !self.given.unread.is_empty();
+            Arc::make_mut(change).was_by_key = !self.given.effect.unread.is_empty();
         }
         Ok(edit)
     }

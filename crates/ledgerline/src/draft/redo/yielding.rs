@@ -58,9 +58,13 @@ impl Draft {
     /// An overwrite, a `since` and a serializable read each ask to be refused.
     fn may_yield_from(&self, place: &View) -> bool {
         let is_keyed = !place.definition.key.is_empty();
-        let minds_more =
-            self.since.is_some() || !self.replaces.is_empty() || !self.reads.lock().is_empty();
-        self.on_conflict == OnConflict::Yield && self.operation.is_some() && is_keyed && !minds_more
+        let minds_more = self.conditions.since.is_some()
+            || !self.conditions.replaces.is_empty()
+            || self.conditions.has_reads();
+        self.on_conflict == OnConflict::Yield
+            && self.effect.operation.is_some()
+            && is_keyed
+            && !minds_more
     }
 
     /// Has a missed change of a key that it appends refuse it, and so make it yield.
@@ -69,20 +73,20 @@ impl Draft {
             return Ok(());
         }
         let mut rows = IdSet::new();
-        for live in self.overlay.added.iter().filter(|live| !live.file.amends) {
+        for live in self.effect.overlay.added.iter().filter(|live| !live.file.amends) {
             rows.insert_range(live.row_range());
         }
         if rows.is_empty() {
             return Ok(());
         }
         let (view, claim) = (Box::pin(self.peek()).await?, |(key, _)| KeySet::claim(key));
-        let note = |keys: Vec<_>| self.keys.extend(keys.into_iter().map(claim));
+        let note = |keys: Vec<_>| self.conditions.claims.extend(keys.into_iter().map(claim));
         Box::pin(view.keys_of_rows(rows, &Filter::ALL, note)).await
     }
 
     /// Each of its own rows, told by its key.
     pub(super) async fn causes(&self) -> Result<Vec<Cause>> {
-        let rows = self.overlay.next_row() - Overlay::FIRST_ID;
+        let rows = self.effect.overlay.next_row() - Overlay::FIRST_ID;
         let (mut own, mut causes) = (IdSet::new(), vec![Cause::Key(0); rows as usize]);
         own.insert_range(Overlay::FIRST_ID..Overlay::FIRST_ID + rows);
         let note = |keys: Vec<(u128, u64)>| {
@@ -98,7 +102,7 @@ impl Draft {
     pub(super) async fn revised(mut self) -> Result<Revised> {
         let causes = self.causes().await?;
         let taken = self.trail.take().map(|trail| trail.taken).unwrap_or_default();
-        let named = std::mem::take(&mut self.keys);
+        let named = std::mem::take(&mut self.conditions.claims);
         Revised::begin(self, Trail { taken, named, causes: Some(causes) }).await
     }
 }
@@ -159,11 +163,11 @@ pub struct Giving {
 }
 
 impl Giving {
-    async fn begin(draft: Draft, place: View) -> Result<Self> {
+    async fn begin(mut draft: Draft, place: View) -> Result<Self> {
         if draft.has_read() {
             let revised = draft.revised().await?;
             let mut whole = revised.as_it_stands();
-            whole.keys.extend(revised.stored_claims());
+            whole.conditions.claims.extend(revised.stored_claims());
             let made = whole.edit()?.change.map(Arc::unwrap_or_clone).unwrap_or_default();
             return Ok(Self { revised, ahead: Ahead::seen(made), was_blind: false, doubtful: 0 });
         }
@@ -172,12 +176,12 @@ impl Giving {
             true => 0,
             false => cut.first_written(id).unwrap_or(Version::MAX),
         };
-        let keys = BTreeSet::from_iter(draft.by_key.iter().flat_map(|it| it.hashes()).copied());
-        let amends = draft.overlay.added.iter().all(|live| live.file.amends);
-        let (start, filled_at, filled_by, keeping) = (Some(place), None, None, None);
-        let mut draft = Draft { start, filled_at, filled_by, keeping, ..draft };
+        let keys =
+            BTreeSet::from_iter(draft.conditions.keys.iter().flat_map(|it| it.hashes()).copied());
+        let amends = draft.effect.overlay.added.iter().all(|live| live.file.amends);
+        (draft.start, draft.partial.copied) = (Some(place), None);
         Box::pin(draft.view()).await?;
-        draft.reads = Reads::default();
+        draft.conditions.reads = Reads::default();
         draft.drop_own_dead_rows().await?;
         draft.claim_appended().await?;
         let revised = draft.revised().await?;
@@ -201,7 +205,7 @@ impl Giving {
         let mut edit = self.revised.edit(lock, Edit::depend_on_all).await?;
         if let Some(change) = &mut edit.change {
             Arc::make_mut(change).was_by_key =
-                self.was_blind && !self.revised.draft.by_key.is_empty();
+                self.was_blind && !self.revised.draft.conditions.keys.is_empty();
         }
         Ok(edit)
     }
@@ -219,12 +223,12 @@ pub struct Fixed {
 
 impl Fixed {
     fn of(draft: &Draft, place: &View) -> Option<Self> {
-        let added = Vec::from_iter(draft.overlay.added.iter().map(|live| live.file.clone()));
+        let added = Vec::from_iter(draft.effect.overlay.added.iter().map(|live| live.file.clone()));
         let (table, seen) = (draft.table.clone(), place.mark.version.into());
         (!added.is_empty()).then_some(Self {
             table,
             added,
-            claims_none: !draft.replaces.is_empty(),
+            claims_none: !draft.conditions.replaces.is_empty(),
             seen,
         })
     }

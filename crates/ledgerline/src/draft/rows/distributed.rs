@@ -371,7 +371,7 @@ impl Table {
                 let mut draft = Draft::alone(self);
                 let others = draft.read_sources_of_staged(sources).await?;
                 draft.add_staged(staged, self.since).await?;
-                let keys = draft.by_key.iter().flat_map(|it| it.hashes());
+                let keys = draft.conditions.keys.iter().flat_map(|it| it.hashes());
                 if upserted.is_some_and(|rows| keys.sorted().dedup().count() < rows) {
                     return Err(invalid("duplicate key: an upsert takes one row for each key"));
                 }
@@ -398,7 +398,7 @@ impl Draft {
         sources.retain(|(view, _, isolation)| {
             let is_unchecked = view.table().id == self.table.id
                 && view.definition().isolation.max(*isolation) != Isolation::Serializable;
-            self.premise.reads_unchecked |= is_unchecked;
+            self.conditions.premise.reads_unchecked |= is_unchecked;
             !is_unchecked
         });
         self.read_sources(sources).await
@@ -427,7 +427,7 @@ impl Draft {
                         "a statement must read a table with no key at one version",
                     ));
                 }
-                draft.since = Some(view.version());
+                draft.conditions.since = Some(view.version());
             }
             draft.isolation = isolation;
             let view = draft.view().await?;
@@ -452,7 +452,9 @@ impl Draft {
         let is_claimed = !has_key || tally.written_rows() == rows;
         match operation {
             _ if checks_keys && !is_claimed => return Err(invalid("these edits lack their keys")),
-            Operation::Append if tally.named == 0 => drop(self.appended.take_if(|_| !is_claimed)),
+            Operation::Append if tally.named == 0 => {
+                drop(self.effect.appended.take_if(|_| !is_claimed))
+            }
             Operation::Overwrite if tally.named == 0 => {
                 // A racing write may put one of its keys outside a range, so only then are they claimed.
                 if range.is_none() {
@@ -466,7 +468,7 @@ impl Draft {
             Operation::Delete if files.is_empty() => view.note_read(&read),
             // Two merges that insert the same thing meet at its key, or else only in what they read.
             Operation::Merge if tally.inserted > 0 && !has_key => {
-                self.reads.lock().push(read.clone());
+                self.conditions.reads.lock().push(read.clone());
             }
             Operation::Update | Operation::Merge if is_claimed => view.note_read(&read),
             _ => return Err(invalid(format!("these edits were not staged for {operation:?}"))),
@@ -475,17 +477,20 @@ impl Draft {
             self.kill(tally.removals(&view, &read).await?);
         }
         require_absent(&self.view().await?, &gained, operation).await?;
-        tally.written.iter().for_each(|keys| self.keys.extend(keys.claims().as_slice()));
-        self.keys.extend(&tally.sought);
-        self.keys.sort();
-        self.searched.push(read.clone());
+        tally
+            .written
+            .iter()
+            .for_each(|keys| self.conditions.claims.extend(keys.claims().as_slice()));
+        self.conditions.claims.extend(&tally.sought);
+        self.conditions.claims.sort();
+        self.conditions.searched.push(read.clone());
         if tally.has_unlisted {
-            self.replaces.push(read);
+            self.conditions.replaces.push(read);
         }
         if operation == Operation::Append && !gained.hashes().is_empty() {
             let bounds = Vec::from_iter(tally.fresh.into_iter().map(|(_, bounds)| bounds));
             let near = Filter::within(&Bounds::at_most(MOST_BOUNDS, &bounds));
-            self.guard_written(Keys::new(gained.hashes().to_vec(), near), view.version());
+            self.conditions.guard(Keys::new(gained.hashes().to_vec(), near).into(), view.version());
         }
         self.record(operation, files);
         Ok(())

@@ -11,21 +11,15 @@ use itertools::{EitherOrBoth, Itertools};
 use ledgerline_data::{KeyCollector, Keys, Reader, Shape, key_hashes, key_text};
 
 use crate::draft::Draft;
-use crate::{Error, Operation, Result, TableView, Version, invalid};
+use crate::{Error, Operation, Result, TableView, invalid};
 
 impl Draft {
-    /// Guards the keys that an insert has claimed, as with `since`, so that an append of one refuses it.
-    pub(super) fn guard_written(&mut self, keys: impl Into<Arc<Keys>>, seen: Version) {
-        self.since = self.since.into_iter().chain([seen]).min();
-        self.by_key.push(keys.into());
-    }
-
-    /// The same for a statement that stands alone, and will not be redone.
+    /// Guards the keys that its statement inserts, since that will not be redone.
     pub(in crate::draft) fn guard_inserted(&mut self) {
         let Some(seen) = self.base.as_ref().map(|base| base.mark.version) else { return };
-        std::mem::take(&mut self.inserted)
+        std::mem::take(&mut self.conditions.inserted)
             .into_iter()
-            .for_each(|keys| self.guard_written(keys, seen));
+            .for_each(|keys| self.conditions.guard(keys, seen));
     }
 }
 
