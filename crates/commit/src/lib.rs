@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! Writer        gives a commit its request id, and settles its outcome whatever happens
-//!   │             rebase.rs, commit.rs, send.rs, resolve.rs, transaction.rs, catch_up.rs
+//!   │             rebase.rs, commit.rs, send.rs, resolve.rs, repeat.rs, transaction.rs, catch_up.rs
 //! Route         takes the request to a committer, here or in another process
 //!   │             route.rs, worker.rs
 //! Committer     does the I/O, and chooses when
@@ -33,6 +33,7 @@ mod overdue;
 mod past;
 mod rebase;
 mod redo;
+mod repeat;
 mod resolve;
 mod route;
 mod send;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline_commit::{Edit, explain};
+use ledgerline_commit::explain;
 use ledgerline_data::evolve;
 use ledgerline_format::{Basis, Change, DataFile, FileId, Filter, IdSet, Refusal, RowId, conflict};
 use ledgerline_manifest::{attach_edit, attach_ids};
@@ -27,7 +27,7 @@ impl Table {
     /// Its rows are counted as those of an overwrite of the whole table are.
     pub async fn restore(&self, version: Version) -> Result<Commit> {
         let restore = async { self.restore_own(&self.view(Target::Version(version)).await?).await };
-        self.unless_repeated(Box::pin(restore).await).await
+        self.or_repeat(Box::pin(restore).await).await
     }
 
     /// Like [`Self::restore`], for a version that is open already, such as a pinned one.
@@ -44,7 +44,7 @@ impl Table {
             }
             self.restore_own(&own).await
         };
-        self.unless_repeated(Box::pin(restore).await).await
+        self.or_repeat(Box::pin(restore).await).await
     }
 
     fn restore_own<'a>(&'a self, then: &'a TableView) -> BoxFuture<'a, Result<Commit>> {
@@ -76,16 +76,6 @@ impl Table {
                 restore.catch_up(&now.0).await?;
             }
         })
-    }
-
-    /// A named writer's repeat is owed its first answer, even if it met a conflict or its target has
-    /// expired. The log knows a repeat by its token alone.
-    async fn unless_repeated(&self, made: Result<Commit>) -> Result<Commit> {
-        let (Err(error), Some(_)) = (&made, &self.token) else { return made };
-        let change = Some(Arc::new(Change { token: self.token.clone(), ..Change::default() }));
-        let edits = [Edit { table: self.id, name: self.name().to_owned(), change, basis: None }];
-        let saved = Box::pin(self.lake.writer().unless_repeated(&edits, error.clone())).await?;
-        Ok(Commit { replayed: saved.replayed, ..Commit::at(saved.id, saved.marks[0]) })
     }
 
     async fn latest(&self) -> Result<(TableView, Contents)> {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
+use ledgerline_commit::Saved;
 use ledgerline_data::Shape;
 use ledgerline_format::Mark;
 use ledgerline_log::Head;
@@ -43,6 +44,11 @@ impl Commit {
         let (version, timestamp) = (mark.version, mark.time);
         let (rows_added, rows_removed, keys_dropped) = (0, Some(0), 0);
         Self { version, timestamp, id, replayed: false, rows_added, rows_removed, keys_dropped }
+    }
+
+    /// A saved commit's version of one of its tables, with no rows counted.
+    pub(crate) fn of(saved: &Saved, table: TableId, mark: Mark) -> Self {
+        Self { replayed: saved.replayed, ..Self::at(CommitId::new(table, saved.id.request), mark) }
     }
 }
 
@@ -219,14 +225,6 @@ impl Table {
         match draft {
             Ok(draft) => draft::commit_one(draft).await,
             Err(error) => self.or_repeat(Err(error)).await,
-        }
-    }
-
-    /// The log knows a repeat by its token alone, so one with no rows gets the same answer.
-    pub(crate) async fn or_repeat(&self, made: Result<Commit>) -> Result<Commit> {
-        match self.is_late_repeat(self.token.as_ref(), &made).await? {
-            true => Box::pin(self.add(Vec::new())).await,
-            false => made,
         }
     }
 

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_commit::explain;
+use ledgerline_commit::{Edit, explain};
 use ledgerline_format::{Action, Refusal};
 use serde::Serialize;
 
-use crate::{Error, Result, Table, Token, Version, invalid};
+use crate::{Commit, Error, Result, Table, Version, invalid};
 
 /// The table keeps every writer's name for ever.
 const LONGEST_NAME: usize = 255;
@@ -40,23 +40,13 @@ impl Table {
         Ok(held.into_iter().flatten().collect())
     }
 
-    /// Whether a write failed to make a batch that its writer has got past. The table may have
-    /// changed since, and such a repeat is owed its first answer all the same.
-    pub(crate) async fn is_late_repeat<T>(
-        &self,
-        token: Option<&Token>,
-        made: &Result<T>,
-    ) -> Result<bool> {
-        let may_be_repeat = match made {
-            Err(Error::InvalidInput(_) | Error::Expired(_) | Error::NotFound(_)) => true,
-            Err(Error::Conflict { reason, .. }) => !reason.is_final(),
-            _ => false,
-        };
-        let Some(token) = token.filter(|_| may_be_repeat) else { return Ok(false) };
-        match Box::pin(self.writer(&token.name)).await {
-            Err(Error::NotFound(_)) => Ok(false),
-            writer => Ok(writer?.sequence >= Some(token.sequence)),
-        }
+    /// Gives back the result of a write, unless it failed and repeats a batch that its writer has got
+    /// past. The table may have changed since, and such a repeat is owed its first answer all the same.
+    pub(crate) async fn or_repeat(&self, made: Result<Commit>) -> Result<Commit> {
+        let Err(error) = made else { return made };
+        let batch = [Edit::of_batch(self.id, self.name(), self.token.clone())];
+        let saved = Box::pin(self.lake.writer().or_first_answer(&batch, error)).await?;
+        Ok(Commit::of(&saved, self.id, saved.marks[0]))
     }
 
     /// Shuts out every earlier instance of a named writer.

@@ -16,7 +16,7 @@ use super::redo::Redone;
 use super::redo::alone::Redoing;
 use super::redo::yielding::Fixed;
 use super::since::commit_in_doubt;
-use crate::{Commit, CommitId, Error, NotRedone, Result, Table, TableId, invalid};
+use crate::{Commit, Error, NotRedone, Result, Table, TableId, invalid};
 
 /// Commits a write that stands alone.
 pub async fn commit_one(draft: Draft) -> Result<Commit> {
@@ -208,11 +208,10 @@ impl Draft {
             self.table.share_merging(mark.version, self.effect.overlay.added.len() as u64).await;
         }
         let commit = Commit {
-            replayed: saved.replayed,
             rows_added: counts.added,
             rows_removed: self.effect.unread.is_empty().then_some(counts.removed),
             keys_dropped: counts.keys_dropped,
-            ..Commit::at(CommitId::new(self.table.id, saved.id.request), mark)
+            ..Commit::of(saved, self.table.id, mark)
         };
         (self.table.clone(), commit)
     }

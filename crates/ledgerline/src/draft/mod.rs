@@ -115,17 +115,11 @@ impl Draft {
         Self::new(&self.table, self.cut.clone(), self.isolation).on_conflict(self.on_conflict)
     }
 
-    /// If it has a write: one with no rows, and the same writer and sequence.
-    pub fn as_repeat(&self) -> Option<Self> {
-        let mut draft = self.emptied();
-        (draft.effect.token, draft.effect.operation) =
-            (self.effect.token.clone(), Some(Operation::Append));
-        self.has_written().then_some(draft)
-    }
-
-    /// Whether its commit failed on a batch that its writer has got past.
-    pub async fn is_late_repeat<T>(&self, result: &Result<T>) -> Result<bool> {
-        self.table.is_late_repeat(self.effect.token.as_ref(), result).await
+    /// If it has a write: its table, and what tells whether that write is a repeat.
+    pub fn batch(&self) -> Option<(Table, ledgerline_commit::Edit)> {
+        let (table, token) = (&self.table, self.effect.token.clone());
+        let batch = || ledgerline_commit::Edit::of_batch(table.id, table.name(), token);
+        self.has_written().then(|| (table.clone(), batch()))
     }
 
     /// Whether it has no write, and is bound to no version.
