@@ -54,6 +54,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [crowds.md](crowds.md): readers that chased the head for ever, and why one that was empty a while ago is far enough.
 - [late-merges.md](late-merges.md): checking a write against a million commits that it missed, without reading them.
 - [redone-statements.md](redone-statements.md): redoing a merge on what changed meanwhile, the lock for its last pass, and transactions that yield.
+- [one-way-to-commit.md](one-way-to-commit.md): a write as an effect and its conditions, and one loop in place of six ways to commit.
 - [keys-in-the-log.md](keys-in-the-log.md): which records list their keys, and what that costs readers.
 - [features.md](features.md): how a request keeps an older writer out of a newer table, tried beside the real 0.1.0.
 - [giant-commits.md](giant-commits.md): a commit of 300,000 files, and how long the table's other writers wait for it.
