@@ -8,15 +8,36 @@ Three bugs came from a backup that guessed: whose it was, whether a time was ove
 
 **Rule.** A round records the address and the endpoints that it was copied from. Any other is refused until the user says `--moved`. One shared endpoint is enough, so a store may gain a node. Adoptions compare sites by the same function.
 
-The endpoints alone were too strict: an independent test reached one store first through a proxy and then directly, and was refused. So the store's date on the lake's first object counts as an endpoint too. A store dates a copy anew, unless it is a replica that keeps dates, and such a replica under the same bucket's name still passes for its original.
-
-`e8270bac` took the date out again, which ended that case, and was itself taken back. Without the date, two copiers that reach one store through different proxies or nodes refuse each other for good, though nothing has moved, and `--moved` on both would switch the guard off.
-Nothing that a copier can read tells a proxy from such a replica. So the replica stays a known issue.
-
 That replaced three identities in each round, a comparison of two stores' dates, and the rule that a lake which had moved could not go on from a floor. A backup of a live backup also records that one's sources, so it goes on from the original with no flag.
 The checks of descent stay, since a lake that is rolled back keeps its address.
 
 A round of an earlier release has no site, so its backup takes no more rounds. That removed the full check of such a backup, the search of its versions for imports, and two bugs that they had.
+
+## A replica or a proxy
+
+**Problem.** The endpoints alone were too strict: copiers that reach one store through different proxies refused each other. So the store's date on the lake's first object counted as one more endpoint. But a replica may keep its bucket's name and its dates, and a `DELETE` there then reached the original's only backup.
+
+**No rule at the new endpoint can tell them apart.** Take a replica that was made after the last round, and a proxy that came into use then. Until the old endpoint is used again, the new copier gets the same answer to every request in both cases, from the lake and from the backup.
+The two differ in one thing: a write through a proxy shows at the old endpoint, and a write to a replica does not. Only a process at the old endpoint can see that.
+
+| Option | Outcome |
+|---|---|
+| Refuse every new endpoint (`e8270bac`) | Taken back. Two copiers refused each other for good, and `--moved` on both would switch the guard off |
+| Each round leaves a random token in the lake, which the next copier must find | Not built. A replica that has caught up has the token, and one that lags is refused already |
+| The new copier writes, and reads that back through the old endpoint | Not built. It would send its credentials to an address that the backup names, and the old proxy may be gone or out of its reach |
+| A header by which a store marks replicas | Not built. A copy of the disks has none, so it is one more guess |
+| Let any copier go on, and keep the last known round beside its rounds | Not built. It needs a second way to read a backup, and an erased value would stay for as long as nobody confirmed the proxy |
+| **A guest only adds, until a known copier has seen its write** | Chosen |
+
+Each copier leaves its endpoints in the lake, and a known one takes up all that it finds there. Owners do so too, so two copiers that have met once need no introduction at a new backup. The date now only refuses: where it differs, the store is another.
+A guest may add because one proxy often just replaces another, and because nothing is lost by that. The refusal is `Unavailable`, so that a follower waits for its introduction.
+
+**Wrong guess.** To let a guest close its time seemed harmless. But that record would be the replica's alone, and the original could never go on from it, even if nobody else had written to the replica.
+
+**Cost.** A round makes one or two more reads, and a copier one write in its life. If the old endpoint is gone for good, the first delete or expiry needs `--moved`. A replica with appends of its own still ends the backup for its original, which is told so.
+From reading, if it stages them at the very positions that the original's copier is staging, the check after that round must copy those segments again.
+
+**Tests.** `storage/test_backup_replicas.py` has a real replica in a second store.
 
 ## Which times it can answer for
 

@@ -4,7 +4,7 @@ An attack on [what a backup knows](../what-a-backup-knows.md) and on a repair th
 
 ## Found
 
-A replica of a bucket that kept its name and its objects' dates could take over its original's backup, since a date counted as an endpoint. Taking that guess out [refused ordinary use](../what-a-backup-knows.md#whose-it-is), so it stays.
+A replica of a bucket that kept its name and its objects' dates could take over its original's backup, since a date counted as an endpoint. Now [it can take nothing away](../what-a-backup-knows.md#a-replica-or-a-proxy).
 
 ## What held
 

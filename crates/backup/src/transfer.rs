@@ -11,6 +11,7 @@ use ledgerline_manifest::Shape;
 use ledgerline_relay::{Router, Via};
 use parking_lot::Mutex;
 
+use super::descent::Standing;
 use super::soundness::{Contents, Wanted};
 use super::{BackupOptions, BackupReport};
 
@@ -27,6 +28,8 @@ pub struct Transfer {
     /// Where the original lies.
     pub site: Site,
     pub options: BackupOptions,
+    /// As of the round that is under way.
+    pub standing: Mutex<Standing>,
     counts: Mutex<Counts>,
 }
 
@@ -64,8 +67,13 @@ impl Transfer {
             pace: Pace::new(options.requests_per_second as f64, options.bytes_per_second as f64),
             site: Site { address: address.to_owned(), endpoints: from.bucket().destination() },
             options,
+            standing: Mutex::new(Standing::Guest),
             counts: Mutex::default(),
         }
+    }
+
+    pub fn is_guest(&self) -> bool {
+        *self.standing.lock() == Standing::Guest
     }
 
     /// Reads an object of the original. Call it within a turn.

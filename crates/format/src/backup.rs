@@ -9,6 +9,9 @@ use crate::{Bookmark, Floor, Hint, LogId, Position, Site, TableId, Time, codec, 
 /// The folder of the objects that wait for their round, with a trailing slash.
 pub const STAGED: &str = "backup/staged/";
 
+/// In a lake that is backed up: the endpoints through which its copiers have written to it.
+pub const ENDPOINTS: &str = "lake/endpoints";
+
 /// A round's record. They count from 0.
 pub fn round_key(number: u64) -> String {
     format!("backup/rounds/{number}")
@@ -39,6 +42,9 @@ pub struct Round {
     /// A round with none is an earlier release's, and no other follows it.
     #[serde(default)]
     pub sources: Vec<Site>,
+    /// The store's date on the first object at the first of those sites, unless that is a folder.
+    #[serde(default)]
+    pub founded: Option<Time>,
     /// The backup has every commit that was saved before this time. Earlier releases did not say.
     #[serde(default)]
     pub time: Option<Time>,
@@ -55,8 +61,8 @@ pub struct Round {
 impl Round {
     /// One that says nothing but its phase.
     pub fn new(id: u64, phase: Phase) -> Self {
-        let (witnesses, steps, sources, time, stopped, imports) = Default::default();
-        Self { id, phase, witnesses, steps, sources, time, stopped, imports }
+        let (witnesses, steps, sources, founded, time, stopped, imports) = Default::default();
+        Self { id, phase, witnesses, steps, sources, founded, time, stopped, imports }
     }
 
     /// The time at which the backup's copy of a log stops, if it goes no further.

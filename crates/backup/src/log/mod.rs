@@ -1,5 +1,6 @@
 //! Staging one log's new segments.
 
+mod guests;
 mod imports;
 mod original;
 mod referred;
@@ -22,6 +23,7 @@ use ledgerline_log::{Floors, Head, Log};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use self::guests::only_adds;
 use self::imports::if_it_imports;
 use self::referred::snapshots;
 use super::cut::Cut;
@@ -224,6 +226,7 @@ impl LogCopy {
                 return Err(ledgerline_log::trimmed());
             } else if floor.position > self.state().position {
                 self.check_may_skip(head).await?;
+                self.check_may_take()?;
                 let state = self.copy_checkpoint(floor).await?;
                 self.copy_samples(floor, head.floors.count).await?;
                 let (floor, cleaning) = (Some(Floor::At(floor)), Cleaning::All);
@@ -285,8 +288,10 @@ impl LogCopy {
             let last = end.min(self.state().position + SEGMENTS_AT_ONCE);
             let segments = self.read_segments(last).await?;
             self.stage(segments, expired).await?;
-            // The lake log is staged anew, since that is how its tables are found.
-            if noted.elapsed() >= NOTE_EVERY && self.id != LogId::Lake {
+            // The lake log is staged anew, since that is how its tables are found. A guest's note may
+            // be of a replica, and would then shut out the original.
+            if noted.elapsed() >= NOTE_EVERY && self.id != LogId::Lake && !self.transfer.is_guest()
+            {
                 let (key, note) = (progress_key(self.id), codec::encode(&self.staged));
                 self.transfer.copy.objects().put(&key, note, Hedging::Idle).await?;
                 noted = Instant::now();
@@ -322,6 +327,9 @@ impl LogCopy {
             }
             wanted.extend(self.shared_by(segment, bytes).await?);
             for record in &segment.records {
+                if !only_adds(record, &next.state) {
+                    self.check_may_take()?;
+                }
                 next.cleaning = next.cleaning.max(cleaning_after(record, &next.state));
                 match record {
                     Record::Accepted { action: Action::Checkpoint(it), .. } => {

@@ -76,6 +76,9 @@ impl LogCopy {
     pub(super) async fn note_gone(&mut self) -> Result<()> {
         let was_stopped = self.transfer.copy.objects().stopped_at(self.id).is_some();
         let is_damaged = was_shut_damaged(self.transfer.source.objects(), self.id).await?;
+        if !was_stopped {
+            self.check_may_take()?;
+        }
         if self.saved() > 0 && (is_damaged || was_stopped) {
             // The backup has the only sound copy. That stays until the lake log forgets the table.
             *self = Self { is_stopped: true, ..Self::open(&self.transfer, self.id, false).await? };

@@ -15,7 +15,7 @@ use ledgerline_cleanup::{clean_backup, verify_agreement};
 use ledgerline_commit::Writer;
 use ledgerline_format::backup::{Cleaning, Flagged, Phase, Round, Step, round_key};
 use ledgerline_format::{
-    Bookmark, Catalog, Error, LogId, Position, Result, Site, State, TableId, Time, codec, layout,
+    Bookmark, Catalog, Error, LogId, Position, Result, State, TableId, Time, codec, layout,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep_until};
 use self::times::{Began, Coverage};
 use super::BackupReport;
 use super::cut::Cut;
-use super::descent::{another_lake, check_may_follow, sources};
+use super::descent::{GUEST_NOTICE, Origin, Standing, another_lake, sources};
 use super::log::{LogCopy, UNFIT, is_overtaken, overtaken};
 use super::outside::names_of;
 use super::transfer::{Transfer, all, each};
@@ -55,14 +55,14 @@ pub struct Copier {
     listed: Option<Instant>,
     /// The tables besides those of `logs` that the original had purged before the cut.
     strays: BTreeSet<TableId>,
-    /// What the next round records of where it comes from.
-    sources: Vec<Site>,
+    /// Where its own lake lies, as of this round's start.
+    origin: Origin,
 }
 
 impl Copier {
     pub fn new(transfer: Arc<Transfer>) -> Self {
-        let (logs, strays, sources) = Default::default();
-        Self { transfer, base: None, logs, listed: None, strays, sources }
+        let (logs, strays, origin) = Default::default();
+        Self { transfer, base: None, logs, listed: None, strays, origin }
     }
 
     fn copy(&self) -> &Objects {
@@ -82,8 +82,18 @@ impl Copier {
             if self.base != Some(number) {
                 self.check_same_lake(&last).await?;
             }
-            self.sources = sources(&self.transfer).await?;
-            check_may_follow(&self.transfer, &self.sources, &last)?;
+            self.origin = Origin::of(&self.transfer).await?;
+            let standing = self.origin.standing(&self.transfer, &last)?;
+            *self.transfer.standing.lock() = standing;
+            let writes = closer.is_some();
+            if writes {
+                self.origin.meet_others(&self.transfer, true).await?;
+            }
+            // Records that only a replica has would keep its original out of the backup for good.
+            let closer = closer.filter(|_| standing == Standing::Known);
+            if writes && closer.is_none() {
+                tracing::warn!("{GUEST_NOTICE}");
+            }
             let coverage = self.coverage(&last, began).await?;
             if self.base != Some(number) {
                 self.finish(number, &last).await?;
@@ -100,7 +110,10 @@ impl Copier {
             let saved = match self.stage(&last, closer.map(|it| (it, coverage.next))).boxed().await
             {
                 Ok(cut) => {
-                    self.save(number, &last, &cut, coverage).await.map(|it| it.map(|it| (it, cut)))
+                    let seen = self.origin.meet_others(&self.transfer, writes).await?;
+                    let origin = self.origin.after(&last, standing, &seen);
+                    let saved = self.save(number, &last, &cut, coverage, origin).await;
+                    saved.map(|it| it.map(|it| (it, cut)))
                 }
                 Err(error) => Err(error),
             };
@@ -168,8 +181,8 @@ impl Copier {
                 Ok(()) => holds_lake = true,
                 Err(Error::NoLake(_)) => {
                     let lake = self.transfer.source.lake().refresh().await?;
-                    let sources = sources(&self.transfer).await?;
-                    let begun = Round { sources, ..self.round(Phase::Begun, &lake.state.catalog) };
+                    let origin = Origin::of(&self.transfer).await?;
+                    let begun = self.round(Phase::Begun, &lake.state.catalog, origin);
                     copy.create(&round_key(0), codec::encode(&begun)).await?;
                 }
                 Err(error) => return Err(error),
@@ -177,10 +190,9 @@ impl Copier {
         }
     }
 
-    fn round(&self, phase: Phase, catalog: &Catalog) -> Round {
+    fn round(&self, phase: Phase, catalog: &Catalog, Origin { sources, founded }: Origin) -> Round {
         let witnesses = tables(catalog).take(WITNESSES).collect();
-        let sources = self.sources.clone();
-        Round { witnesses, sources, ..Round::new(self.copy().env().random(), phase) }
+        Round { witnesses, sources, founded, ..Round::new(self.copy().env().random(), phase) }
     }
 
     /// A lake keeps a trace of every table that it has had.
@@ -223,7 +235,7 @@ impl Copier {
             self.check_agreement(&cut)?;
             self.check_inside(&cut.lake.catalog, last).boxed().await?;
         }
-        if sources(&self.transfer).await?.len() != self.sources.len() {
+        if sources(&self.transfer).await?.len() != self.origin.sources.len() {
             let why = "the lake was a backup, and was taken over while it was copied: try again";
             return Err(Error::Unavailable(why.to_owned()));
         }
@@ -347,6 +359,7 @@ impl Copier {
         last: &Round,
         cut: &Cut,
         coverage: Coverage,
+        origin: Origin,
     ) -> Result<Option<(u64, Round)>> {
         let is_moved = |log: &&LogCopy| log.state().position > log.saved();
         let moved = self.logs.values().filter(is_moved);
@@ -364,8 +377,8 @@ impl Copier {
         let is_recent = claimed.is_some_and(|last| coverage.next.since(last) < IDLE_EVERY);
         let time = claimed.max(Some(coverage.next.max(cut.newest)));
         let imports = Some(self.logs.values().filter_map(LogCopy::with_hidden_imports).collect());
-        let mut round =
-            Round { steps, stopped, time, imports, ..self.round(Phase::Saved, &cut.lake.catalog) };
+        let round = self.round(Phase::Saved, &cut.lake.catalog, origin);
+        let mut round = Round { steps, stopped, time, imports, ..round };
         if cut.lake.awaits_upgrade(LogId::Lake) {
             // Older cleaners may trim past this copy with no samples, so no round may follow.
             round.sources.clear();

@@ -1,0 +1,51 @@
+//! What a copier may stage while it is a [guest](crate::descent::Standing::Guest).
+
+use ledgerline_format::backup::Cleaning;
+use ledgerline_format::{Action, Error, Operation, Record, Result, State, layout};
+
+use super::{LogCopy, cleaning_after};
+
+impl LogCopy {
+    /// Fails if a guest would take something from the backup. Call it before that is staged.
+    pub(super) fn check_may_take(&self) -> Result<()> {
+        if !self.transfer.is_guest() || self.saved() == 0 {
+            return Ok(());
+        }
+        Err(Error::Unavailable(format!(
+            "this round would delete, change or expire what the backup has of {}, but the backup was \
+             made through another endpoint, so this may be a replica of its lake. If it is, back it \
+             up to a new place. If it is that lake, try again after a backup through the other \
+             endpoint, or pass --moved or moved=True once",
+            layout::home(self.id)
+        )))
+    }
+}
+
+/// Whether a backup still has all its rows, versions, pins and places after this record.
+pub fn only_adds(record: &Record, state: &State) -> bool {
+    // A drop is also a change in its table's log.
+    let Record::Accepted { action, .. } = record else { return true };
+    match action {
+        Action::Change(change) => match change.operation {
+            Operation::Create | Operation::Undrop | Operation::Compact | Operation::Resolve => true,
+            Operation::Append | Operation::Import => {
+                change.remove.is_empty() && change.kill.is_none() && change.by_key.is_none()
+            }
+            _ => false,
+        },
+        Action::Fence(fence) => {
+            fence.oldest <= state.fence.oldest && fence.checkpoint <= state.fence.checkpoint
+        }
+        Action::Swept(_) => cleaning_after(record, state) == Cleaning::Nothing,
+        Action::Nothing
+        | Action::Checkpoint(_)
+        | Action::Redate(_)
+        | Action::Fill(_)
+        | Action::Pin(_)
+        | Action::NamePin(..)
+        | Action::Claim { .. }
+        | Action::Bar(_)
+        | Action::Reserve(_) => true,
+        _ => false,
+    }
+}
