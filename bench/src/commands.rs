@@ -86,6 +86,9 @@ pub struct Share {
     /// The name by which other machines reach relays started here.
     #[arg(long, default_value = "127.0.0.1")]
     host: String,
+    /// The process of a store's node on this machine, whose use of it is then written down too.
+    #[arg(long, value_name = "PID")]
+    node: Option<u32>,
     /// An empty folder for the records.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
@@ -138,7 +141,7 @@ pub async fn run(
     let (lake, host) = (store.lake().to_owned(), "127.0.0.1".to_owned());
     let start = wall_clock() + curtain(&workload);
     let plan = Plan { workload, settings, seed, lake, start, dawn, machine: 0, machines: 1, host };
-    let driven = drive(&plan, &out, &mut store).await;
+    let driven = drive(&plan, &out, &mut store, None).await;
     store.keep_logs(&out)?;
     driven?;
 
@@ -173,9 +176,10 @@ pub async fn prepare(choice: Choice, lake: &str) -> Result<()> {
 }
 
 pub async fn work(choice: Choice, share: Share) -> Result<()> {
-    let Share { lake, start, machine, machines, host, out } = share;
+    let Share { lake, start, machine, machines, host, node, out } = share;
     let ((workload, settings), seed) = (choice.load()?, choice.seed.context("give a --seed")?);
     ensure!(machine < machines, "--machine counts from 0, and must be below --machines");
+    ensure!(workload.store.machines < machines, "store.machines must be below --machines");
     let dawn = dawn(connect(&lake)?).await?.context("run `prepare` on this lake first")?;
     let curtain = curtain(&workload);
     ensure!(wall_clock() + curtain <= start, "--start must be at least {curtain} s from now");
@@ -186,11 +190,16 @@ pub async fn work(choice: Choice, share: Share) -> Result<()> {
         store.slow_down(&workload.store).await?;
     }
     let plan = Plan { workload, settings, seed, lake, start, dawn, machine, machines, host };
-    drive(&plan, &out, &mut store).await?;
+    drive(&plan, &out, &mut store, node).await?;
     crate::gather::send(&plan, &out).await
 }
 
-pub async fn check(folders: &[PathBuf], skew_ms: f64, reporting: Reporting) -> Result<ExitCode> {
+/// The records in these folders, once those in `lake` have been fetched into the first.
+pub async fn read_run(folders: &[PathBuf], lake: Option<String>) -> Result<(Plan, Records)> {
+    if let Some(lake) = lake {
+        Store::found(&lake)?.speed_up().await;
+        crate::gather::fetch(&lake, &folders[0]).await?;
+    }
     let plans = files_named(folders, PLAN_FILE)?;
     let plans = plans.iter().map(|file| Plan::read(file)).collect::<Result<Vec<_>>>()?;
     let plan = plans.first().context("these folders hold no run")?;
@@ -203,9 +212,19 @@ pub async fn check(folders: &[PathBuf], skew_ms: f64, reporting: Reporting) -> R
     for part in crate::actors::cast(plan) {
         records.processes.entry(part.name()).or_insert(false);
     }
-    let verdict = crate::check::check(plan, &records, skew_ms / 1e3).await?;
-    let report = Report::new(plan, &records, &verdict);
-    std::fs::write(folders[0].join("result.json"), report.json().to_string())?;
+    Ok((plan.clone(), records))
+}
+
+pub async fn check(
+    plan: &Plan,
+    records: &Records,
+    out: &Path,
+    skew_ms: f64,
+    reporting: Reporting,
+) -> Result<ExitCode> {
+    let verdict = crate::check::check(plan, records, skew_ms / 1e3).await?;
+    let report = Report::new(plan, records, &verdict);
+    std::fs::write(out.join("result.json"), report.json().to_string())?;
     if reporting.brief {
         print!("{report}")
     } else {

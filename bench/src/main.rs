@@ -15,6 +15,7 @@ mod gather;
 mod keyed;
 mod meter;
 mod past;
+mod phases;
 mod plan;
 mod preload;
 mod record;
@@ -23,6 +24,7 @@ mod rows;
 mod scale;
 mod schedule;
 mod stage;
+mod times;
 mod workload;
 
 use std::path::{Path, PathBuf};
@@ -86,6 +88,14 @@ enum Command {
         skew_ms: f64,
         #[command(flatten)]
         reporting: Reporting,
+    },
+    /// Print where a run's time went. With the records at hand, this needs no store.
+    Times {
+        #[arg(required = true)]
+        folders: Vec<PathBuf>,
+        /// As for `check`.
+        #[arg(long, value_name = "URI")]
+        lake: Option<String>,
     },
     /// Measure what long histories, many files and many tables cost.
     Scale(scale::Args),
@@ -176,11 +186,12 @@ impl Command {
                 return commands::run(choice, lake, out, reporting, console).await;
             }
             Self::Check { folders, lake, skew_ms, reporting } => {
-                if let Some(lake) = lake {
-                    stage::Store::found(&lake)?.speed_up().await;
-                    gather::fetch(&lake, &folders[0]).await?;
-                }
-                return commands::check(&folders, skew_ms, reporting).await;
+                let (plan, records) = commands::read_run(&folders, lake).await?;
+                return commands::check(&plan, &records, &folders[0], skew_ms, reporting).await;
+            }
+            Self::Times { folders, lake } => {
+                let (plan, records) = &commands::read_run(&folders, lake).await?;
+                print!("{}", times::Times { plan, records });
             }
             Self::WithStore { settings, command } => {
                 return commands::with_store(&settings, &command).await;

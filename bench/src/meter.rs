@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Add, Range};
 use std::sync::Arc;
+use std::time::Instant;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -57,7 +58,35 @@ impl Requests {
     }
 }
 
-/// When each of one writer's Parquet files reached the bucket. This splits a call's time into the
+/// The requests of one kind. A copy that is given up has been sent, and has not ended.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Asked {
+    pub sent: u64,
+    pub ended: u64,
+    pub failed: u64,
+    /// Of those that ended.
+    pub seconds: f64,
+    pub bytes: u64,
+}
+
+impl Asked {
+    pub fn add(&mut self, other: &Self) {
+        (self.sent, self.ended) = (self.sent + other.sent, self.ended + other.ended);
+        (self.failed, self.bytes) = (self.failed + other.failed, self.bytes + other.bytes);
+        self.seconds += other.seconds;
+    }
+}
+
+/// A request's verb, and the home and folder of its key, such as `get tables/log`.
+fn kind(verb: &str, key: &str) -> String {
+    let mut parts = key.split('/');
+    let home = parts.next().unwrap_or_default();
+    let folder = parts.nth((home == "tables").into()).unwrap_or_default();
+    let cause = if Cause::current() == Cause::Readers { ", for readers" } else { "" };
+    format!("{verb} {home}/{folder}{cause}")
+}
+
+/// When each of one writer's Parquet files and proofs reached the bucket. This splits a call's time into the
 /// upload and the commit wait, with no help from the code that is being timed.
 #[derive(Clone, Debug, Default)]
 pub struct Uploads(Arc<Mutex<BTreeMap<String, f64>>>);
@@ -69,7 +98,16 @@ impl Uploads {
 
     /// When the last file arrived, in seconds since 1970.
     pub fn last(&self) -> Option<f64> {
-        self.0.lock().values().copied().reduce(f64::max)
+        self.last_of(is_data)
+    }
+
+    /// The same for the objects by which it shows a relay its rights.
+    pub fn last_proof(&self) -> Option<f64> {
+        self.last_of(is_proof)
+    }
+
+    fn last_of(&self, is_one: fn(&str) -> bool) -> Option<f64> {
+        self.0.lock().iter().filter(|(key, _)| is_one(key)).map(|(_, at)| *at).reduce(f64::max)
     }
 
     /// Of a hedged upload's copies, the first to arrive counts.
@@ -82,9 +120,13 @@ fn is_data(key: &str) -> bool {
     key.ends_with(".parquet")
 }
 
+fn is_proof(key: &str) -> bool {
+    key.contains("/permits/") || key.contains("/passes/")
+}
+
 /// The running total of all the buckets that it wraps.
 #[derive(Clone, Debug, Default)]
-pub struct Meter(Arc<Mutex<Requests>>);
+pub struct Meter(Arc<Mutex<Requests>>, Arc<Mutex<BTreeMap<String, Asked>>>);
 
 impl Meter {
     pub fn wrap(&self, inner: Arc<dyn Bucket>) -> Arc<dyn Bucket> {
@@ -99,6 +141,27 @@ impl Meter {
 
     pub fn total(&self) -> Requests {
         *self.0.lock()
+    }
+
+    pub fn asked(&self) -> BTreeMap<String, Asked> {
+        self.1.lock().clone()
+    }
+
+    /// Times a request that sends so many bytes, and `received` those of its answer.
+    async fn time<T>(
+        &self,
+        kind: String,
+        bytes: usize,
+        received: fn(&T) -> usize,
+        request: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        let add = |kind, asked| self.1.lock().entry(kind).or_default().add(&asked);
+        add(kind.clone(), Asked { sent: 1, bytes: bytes as u64, ..Asked::default() });
+        let (began, result) = (Instant::now(), request.await);
+        let (failed, seconds) = (result.is_err().into(), began.elapsed().as_secs_f64());
+        let bytes = result.as_ref().map_or(0, received) as u64;
+        add(kind, Asked { sent: 0, ended: 1, failed, seconds, bytes });
+        result
     }
 
     fn count(&self, key: &str, request: Bill, bytes_sent: usize) {
@@ -127,7 +190,7 @@ struct Metered {
 
 impl Metered {
     fn note_upload(&self, key: &str) {
-        if let Some(uploads) = self.uploads.as_ref().filter(|_| is_data(key)) {
+        if let Some(uploads) = self.uploads.as_ref().filter(|_| is_data(key) || is_proof(key)) {
             uploads.note(key);
         }
     }
@@ -137,28 +200,35 @@ impl Metered {
 impl Bucket for Metered {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure> {
         self.meter.count(key, READ, 0);
-        let object = self.inner.get(key, range).await?;
-        self.meter.0.lock().bytes_received += object.as_ref().map_or(0, |o| o.bytes.len() as u64);
+        let received = |object: &Option<Object>| object.as_ref().map_or(0, |it| it.bytes.len());
+        let object =
+            self.meter.time(kind("get", key), 0, received, self.inner.get(key, range)).await?;
+        self.meter.0.lock().bytes_received += received(&object) as u64;
         Ok(object)
     }
 
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, Failure> {
         self.meter.count(key, WRITE, bytes.len());
-        self.inner.create(key, bytes).await.inspect(|_| self.note_upload(key))
+        let created =
+            self.meter.time(kind("put", key), bytes.len(), |_| 0, self.inner.create(key, bytes));
+        created.await.inspect(|_| self.note_upload(key))
     }
 
     async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Failure> {
         self.meter.count(key, WRITE, bytes.len());
-        self.inner.put(key, bytes).await.inspect(|()| self.note_upload(key))
+        let put =
+            self.meter.time(kind("put", key), bytes.len(), |()| 0, self.inner.put(key, bytes));
+        put.await.inspect(|()| self.note_upload(key))
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
-        self.inner.delete(keys).await
+        let kind = kind("delete", keys.first().map_or("", String::as_str));
+        self.meter.time(kind, 0, |()| 0, self.inner.delete(keys)).await
     }
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, Failure> {
         self.meter.count(prefix, WRITE, 0);
-        self.inner.list(prefix, after).await
+        self.meter.time(kind("list", prefix), 0, |_| 0, self.inner.list(prefix, after)).await
     }
 
     fn is_remote(&self) -> bool {

@@ -10,9 +10,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::meter::Requests;
+use crate::meter::{Asked, Requests};
+use crate::phases::Phases;
 use crate::rows::{Digest, Lot, Tag};
-use crate::stage::Counts;
+use crate::stage::{Counters, Counts};
 use crate::workload::Fault;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,6 +33,10 @@ pub enum Record {
     Chore(Chore),
     Gauge(Gauge),
     Usage(Usage),
+    /// By this process, or the machine of this driver.
+    Used(String, Used),
+    /// All the requests of this process, by their kind.
+    Asked(String, BTreeMap<String, Asked>),
     Struck(Struck),
     /// Versions of the hottest table with their tags, as the log had them before they expired.
     Logged(Vec<(u64, Option<Tag>)>),
@@ -96,6 +101,8 @@ pub struct Ended {
     /// The version that a merge read.
     pub basis: Option<u64>,
     pub outcome: Outcome,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub phases: Option<Phases>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -147,6 +154,8 @@ pub struct Read {
     /// When it had its list of files, or a scan its last row.
     pub at: f64,
     pub seen: Result<Vec<Seen>, Failure>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub phases: Option<Phases>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -220,6 +229,15 @@ pub struct Usage {
     pub megabytes: f64,
 }
 
+/// The kernel's running totals for one process or machine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Used {
+    pub at: f64,
+    pub machine: usize,
+    pub group: String,
+    pub counters: Counters,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Struck {
     pub fault: Fault,
@@ -275,6 +293,8 @@ pub struct Records {
     pub chores: Vec<Chore>,
     pub gauges: Vec<Gauge>,
     pub usage: Vec<Usage>,
+    pub used: BTreeMap<String, Vec<Used>>,
+    pub asked: BTreeMap<String, BTreeMap<String, Asked>>,
     pub struck: Vec<Struck>,
     pub logged: BTreeMap<u64, Option<Tag>>,
     /// Each process's requests over time.
@@ -329,6 +349,8 @@ impl Records {
             Record::Chore(chore) => self.chores.push(chore),
             Record::Gauge(gauge) => self.gauges.push(gauge),
             Record::Usage(usage) => self.usage.push(usage),
+            Record::Used(process, used) => self.used.entry(process).or_default().push(used),
+            Record::Asked(process, asked) => drop(self.asked.insert(process, asked)),
             Record::Struck(struck) => self.struck.push(struck),
             Record::Logged(commits) => self.logged.extend(commits),
             Record::Spent { process, at, requests } => {

@@ -40,6 +40,7 @@ pub struct Workload {
 pub struct Store {
     pub profile: String,
     pub nodes: usize,
+    pub machines: usize,
     pub listing_lag_ms: Option<u32>,
 }
 

@@ -14,6 +14,7 @@ use rand::rngs::StdRng;
 
 use super::{Process, together};
 use crate::past::PIN;
+use crate::phases::{Phases, computing};
 use crate::plan::connect;
 use crate::record::{Read, Record, Seen, Sought, Warmth};
 use crate::rows::{Digest, table_name};
@@ -32,17 +33,17 @@ async fn analyse(process: Arc<Process>, lake: Lake, number: usize) -> Result<()>
     let (plan, analysts) = (&process.plan, &process.plan.workload.analysts);
     let (mut chance, mut known) = (chance(plan.seed, "analyst", number as u64), BTreeSet::new());
     for due in schedule::reads(analysts, plan.workload.duration_s, &mut chance) {
-        let (sought, tables) = choose(&process, &mut chance);
+        let ((sought, tables), free) = (choose(&process, &mut chance), plan.now());
         if chance.random::<f64>() < analysts.new_handle_share {
             plan.sleep_until(due).await;
-            read(&process, &process.lake()?, sought, &tables, Warmth::First, due).await;
+            read(&process, &process.lake()?, sought, &tables, Warmth::First, [due, free]).await;
             continue;
         }
         let is_warm = tables.iter().all(|table| known.contains(table));
         known.extend(tables.iter().copied());
         plan.sleep_until(due).await;
         let warmth = if is_warm { Warmth::Warm } else { Warmth::First };
-        read(&process, &lake, sought, &tables, warmth, due).await;
+        read(&process, &lake, sought, &tables, warmth, [due, free]).await;
     }
     Ok(())
 }
@@ -50,7 +51,8 @@ async fn analyse(process: Arc<Process>, lake: Lake, number: usize) -> Result<()>
 pub async fn newcomer(process: &Process) -> Result<()> {
     let mut chance = chance(process.plan.seed, "new reader", process.part.index as u64);
     let (sought, tables) = choose(process, &mut chance);
-    read(process, &process.lake()?, sought, &tables, Warmth::NewProcess, process.part.due).await;
+    read(process, &process.lake()?, sought, &tables, Warmth::NewProcess, [process.part.due; 2])
+        .await;
     Ok(())
 }
 
@@ -68,17 +70,20 @@ fn choose(process: &Process, chance: &mut StdRng) -> (Sought, Vec<usize>) {
     }
 }
 
+/// The times are when it was due, and when its reader was free.
 async fn read(
     process: &Process,
     lake: &Lake,
     sought: Sought,
     tables: &[usize],
     warmth: Warmth,
-    due: f64,
+    [due, free]: [f64; 2],
 ) {
     let (plan, began) = (&process.plan, process.plan.now());
+    let mut opened = began;
     let planned = async {
         let views = open(process, lake, sought, tables).await?;
+        opened = plan.now();
         let all = Filter::ALL;
         let plans = try_join_all(views.iter().map(|view| view.plan(&all))).await?;
         let seen = tables.iter().zip(views).zip(plans).map(|((table, view), plan)| {
@@ -96,8 +101,9 @@ async fn read(
         });
         Ok(seen.collect())
     };
-    let (seen, at) = (process.in_time(planned).await, plan.now());
-    process.recorder.write(&Record::Read(Read { sought, warmth, due, began, at, seen }));
+    let ((seen, computed), at) = (computing(process.in_time(planned)).await, plan.now());
+    let phases = Some(Phases::of(due, [free, began, opened, opened, opened, at], computed));
+    process.recorder.write(&Record::Read(Read { sought, warmth, due, began, at, seen, phases }));
 }
 
 async fn open(

@@ -71,7 +71,8 @@ async fn merge(process: &Process, lake: &Lake, lot: &Lot, tag: Tag) -> Result<Ou
         Ok(transaction.commit().await?.into_values().map(|commit| commit.version).collect())
     };
     let outcome = outcome(versions.await);
-    let ended = Ended { tag, due, lag: 0.0, at: plan.now(), basis, outcome: outcome.clone() };
+    let ended =
+        Ended { tag, due, lag: 0.0, at: plan.now(), basis, outcome: outcome.clone(), phases: None };
     process.recorder.write(&Record::Ended(ended));
     Ok(outcome)
 }

@@ -74,6 +74,7 @@ pub async fn act(folder: &Path, part: Part) -> Result<()> {
         () = tell_spending => {}
     }
     process.tell_spending();
+    process.recorder.write(&Record::Asked(part.name(), process.meter.asked()));
     process.recorder.write(&Record::Finished { process: part.name() });
     Ok(())
 }

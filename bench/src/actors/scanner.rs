@@ -47,7 +47,15 @@ async fn scan(process: &Process, table: &Table) -> f64 {
     };
     let (seen, at) = (process.in_time(scanned).await, plan.now());
     let (sought, warmth) = (Sought::Scan, Warmth::Warm);
-    process.recorder.write(&Record::Read(Read { sought, warmth, due: began, began, at, seen }));
+    process.recorder.write(&Record::Read(Read {
+        sought,
+        warmth,
+        due: began,
+        began,
+        at,
+        seen,
+        phases: None,
+    }));
     at - began
 }
 

@@ -76,6 +76,7 @@ async fn make(process: &Process, table: &Table, lot: &Lot, tag: Tag) -> Result<(
     };
     let (at, outcome) = (plan.now(), outcome(saved.clone().map(|commit| vec![commit.version])));
     process.recorder.write(&Record::Ended(Ended {
+        phases: None,
         tag,
         due: scheduled,
         lag: 0.0,

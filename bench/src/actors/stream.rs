@@ -19,6 +19,7 @@ use super::blows::Blows;
 use super::{Process, Role, outcome, together};
 use crate::keyed::IS_GONE;
 use crate::meter::Uploads;
+use crate::phases::{Phases, computing};
 use crate::plan::connect;
 use crate::record::{Began, Ended, Kind, Record};
 use crate::rows::{LARGE, Lot, Tag, table_name, tag};
@@ -176,25 +177,35 @@ impl Writer {
         plan.sleep_until(began.scheduled).await;
 
         let called = plan.now();
-        if self.anew.contains(&began.tag) {
-            self.reopen()?;
-        }
-        self.uploads.forget();
-        let versions = match self.open_tables(began).await {
-            Ok(tables) if process.keys.is_some() => {
-                tables[0].apply(rows, Some(IS_GONE)).await.map(|commit| vec![commit.version])
+        let mut opened = called;
+        let call = async {
+            if self.anew.contains(&began.tag) {
+                self.reopen()?;
             }
-            Ok(tables) => self.append(began, &tables, rows).await?,
-            Err(error) => Err(error),
+            self.uploads.forget();
+            let tables = self.open_tables(began).await;
+            opened = plan.now();
+            match tables {
+                Ok(tables) if process.keys.is_some() => Ok(tables[0]
+                    .apply(rows, Some(IS_GONE))
+                    .await
+                    .map(|commit| vec![commit.version])),
+                Ok(tables) => self.append(began, &tables, rows).await,
+                Err(error) => Ok(Err(error)),
+            }
         };
-        let uploaded = self.uploads.last().map_or(called, |time| time - plan.start);
+        let ((versions, computed), at) = (computing(call).await, plan.now());
+        let [proved, uploaded] = [self.uploads.last_proof(), self.uploads.last()]
+            .map(|time| time.map_or(called, |time| time - plan.start));
+        let ends = [free, called, opened, proved, uploaded, at];
         process.recorder.write(&Record::Ended(Ended {
             tag: began.tag,
             due: began.scheduled + (uploaded - called),
             lag: called - began.scheduled.max(free),
-            at: plan.now(),
+            at,
             basis: None,
-            outcome: outcome(versions),
+            outcome: outcome(versions?),
+            phases: Some(Phases::of(began.scheduled, ends, computed)),
         }));
         Ok(())
     }

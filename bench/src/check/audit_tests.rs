@@ -27,6 +27,7 @@ impl Run {
         ];
         let (sought, warmth) = (Sought::Snapshot, Warmth::Warm);
         run.records.reads.push(Read {
+            phases: None,
             sought,
             warmth,
             due: 1.5,
@@ -48,7 +49,15 @@ impl Run {
         let (kind, process) = (Kind::Append, String::new());
         let began = Began { tag, kind, process, scheduled: at, is_first: false, lots };
         self.records.add(Record::Began(began));
-        self.records.add(Record::Ended(Ended { tag, due: at, lag: 0.0, at, basis, outcome }));
+        self.records.add(Record::Ended(Ended {
+            tag,
+            due: at,
+            lag: 0.0,
+            at,
+            basis,
+            outcome,
+            phases: None,
+        }));
     }
 
     fn ended(&mut self, tag: Tag) -> &mut Ended {

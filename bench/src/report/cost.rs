@@ -152,7 +152,15 @@ mod tests {
         let began = Began { tag, kind, process, scheduled: at, is_first: false, lots };
         let outcome = Outcome::Saved(vec![1]);
         records.add(Record::Began(began));
-        records.add(Record::Ended(Ended { tag, due: at, lag: 0.0, at, basis: None, outcome }));
+        records.add(Record::Ended(Ended {
+            tag,
+            due: at,
+            lag: 0.0,
+            at,
+            basis: None,
+            outcome,
+            phases: None,
+        }));
         records.add(Record::Chore(Chore { is_compaction: true, commits: 1, ..Chore::default() }));
         let counts = serde_json::from_str(
             r#"{"put": {"data": 2, "log": 1}, "get": {"data": 110, "log": 32}, "list": {"data": 1}}"#,

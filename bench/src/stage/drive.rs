@@ -6,12 +6,12 @@ use anyhow::Result;
 use rand::seq::IndexedRandom;
 use rustix::process::Signal;
 
-use super::Store;
 use super::flock::{Accountant, Flock, myself, signal, sockets};
 use super::progress::Progress;
+use super::{Store, counters};
 use crate::actors::{Part, Role, cast};
 use crate::plan::Plan;
-use crate::record::{Gauge, Record, Recorder, Struck};
+use crate::record::{Gauge, Record, Recorder, Struck, Used};
 use crate::workload::{Blow, Fault, Victim};
 
 /// How long past the drain a process may take to end by itself.
@@ -30,6 +30,8 @@ struct Driver<'a> {
     folder: &'a Path,
     name: String,
     store: &'a mut Store,
+    /// The process of a store's node that somebody else has started here.
+    node: Option<u32>,
     workers: Flock,
     recorder: Recorder,
     accountant: Accountant,
@@ -39,7 +41,7 @@ struct Driver<'a> {
     loss: Option<Struck>,
 }
 
-pub async fn drive(plan: &Plan, folder: &Path, store: &mut Store) -> Result<()> {
+pub async fn drive(plan: &Plan, folder: &Path, store: &mut Store, node: Option<u32>) -> Result<()> {
     plan.save(folder)?;
     let name = format!("driver-{}", plan.machine);
     let mut driver = Driver {
@@ -53,6 +55,7 @@ pub async fn drive(plan: &Plan, folder: &Path, store: &mut Store) -> Result<()> 
         folder,
         name,
         store,
+        node,
     };
     driver.count_requests().await;
     for (at, event) in events(plan) {
@@ -72,10 +75,11 @@ pub async fn drive(plan: &Plan, folder: &Path, store: &mut Store) -> Result<()> 
 
 fn events(plan: &Plan) -> Vec<(f64, Event)> {
     let workload = &plan.workload;
-    let apart = workload.commit.relay_machines.min(plan.machines - 1);
+    let machines = plan.machines.saturating_sub(workload.store.machines).max(1);
+    let apart = workload.commit.relay_machines.min(machines - 1);
     let machine_of = |number: usize, part: &Part| match part.role {
         Role::Relay if apart > 0 => number % apart,
-        _ => apart + number % (plan.machines - apart),
+        _ => apart + number % (machines - apart),
     };
     let parts = cast(plan).into_iter().enumerate();
     let parts = parts.filter(|(number, part)| machine_of(*number, part) == plan.machine);
@@ -109,7 +113,7 @@ impl Driver<'_> {
         if is_alone && running.iter().all(|(_, group, _)| *group == Role::Relay.group()) {
             running.iter().for_each(|(.., id)| signal(*id, Signal::TERM));
         }
-        running.is_empty()
+        running.is_empty() && self.node.is_none()
     }
 
     /// Strikes the store, or this whole machine. Single writers and relays strike themselves.
@@ -146,8 +150,10 @@ impl Driver<'_> {
     async fn take_readings(&mut self) -> Result<()> {
         self.store.ensure_alive()?;
         let (now, workers) = (self.plan.now(), self.workers.running());
-        let all = workers.iter().cloned().chain(self.store.nodes());
-        let processes: Vec<_> = all.map(|(_, group, id)| (group, id)).collect();
+        let node = self.node.map(|id| (format!("node-of-{}", self.plan.machine), "store", id));
+        let all = Vec::from_iter(workers.iter().cloned().chain(self.store.nodes()).chain(node));
+        self.read_counters(&all);
+        let processes: Vec<_> = all.iter().map(|(_, group, id)| (*group, *id)).collect();
         for usage in self.accountant.usage(&processes, now, self.plan.machine) {
             self.recorder.write(&Record::Usage(usage));
         }
@@ -166,6 +172,18 @@ impl Driver<'_> {
             self.count_requests().await;
         }
         Ok(())
+    }
+
+    fn read_counters(&self, processes: &[(String, &'static str, u32)]) {
+        let (at, machine) = (self.plan.now(), self.plan.machine);
+        let each =
+            processes.iter().map(|(name, group, id)| (name, *group, counters::of_process(*id)));
+        for (name, group, counters) in each.chain([(&self.name, "machine", counters::of_machine())])
+        {
+            let Some(counters) = counters else { continue };
+            let used = Used { at, machine, group: group.to_owned(), counters };
+            self.recorder.write(&Record::Used(name.clone(), used));
+        }
     }
 
     async fn count_requests(&mut self) {
