@@ -38,6 +38,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [ceiling.md](ceiling.md): what a commit to a quiet table costs its relay, how relays scale out, and what is left.
 - [many-tables.md](many-tables.md): every request of a lake of many tables, its floor, and what limits the fleet.
 - [fleet.md](fleet.md): what gives way on up to 60 machines, how relays scale out, and the loss of a zone.
+- [where-the-time-goes.md](where-the-time-goes.md): `fleet` at full size, by phase and by machine, with [the full tables](runs/fleet-times.md).
 - [repair.md](repair.md): how a lake goes on after a log has lost its last segments, with its transactions whole.
 - [backup.md](backup.md): moving all the logs of a copy on with one put, and what a copier costs the writers.
 - [pins-of-many-tables.md](pins-of-many-tables.md): a barrier is had or refused, and a pin does without one if it must.

@@ -5,3 +5,72 @@ At full size, which phase of a call takes the time, and is that computing, sendi
 
 A tenth takes 21 ms of processor time for a commit, and 2.5 for a read, so the whole needs about 240 cores. The machines' tunnels take a core and a half each, and carry about 250 MB a second.
 So the smallest cluster that can answer has 12 machines for relays, 32 for clients and 48 for the store.
+
+## The first table
+
+The product was that of `14423e6d`. Relays had 8 cores, clients 6 and the store's nodes 4, all virtual AMD EPYC, with a round trip of 2 to 5 ms. The history had 50,000 commits in place of a million, and all handles had one credential.
+A *share* scales the writers, the analysts and their rates, and keeps the tables, relays, maintainers and subscribers. Each column is one run. [The full tables](runs/fleet-times.md) are made by [`ledgerline-bench times`](../bench/README.md#where-the-time-goes).
+
+**The host took a fifth of all cores, and half to two thirds of some machines'.** So the store's own put took 59 / 272 ms at a tenth of the load, where its profile is 40 / 160. These runs show what gives way, and their waits are not those of real machines.
+
+**`fleet` collapses in its first second, with half of all cores idle.** It saved 18,198 of its 600,000 commits, and a new process found them all. A share of 30% collapsed too, and 20% is the most that held.
+
+| | Full size, 60 s | 20%, 30 s | 10%, 30 s |
+|---|---|---|---|
+| The last commit was saved after | Never | 33.8 s | 30.9 s |
+| The limit | 60.2 s | 30.2 s | 30.2 s |
+| Commits due in the first 5 s: half of the machines, 90% and the last had saved them after | Never | 6.7, 7.2, 7.3 s | 12.0, 13.6, 16.0 s |
+| The same for the rest | Never | 32.9, 33.4, 33.8 s | 30.5, 30.8, 30.9 s |
+| Requests to the store for each commit | | 33 | 45 |
+| Checked | Yes | No: the check outlasted its 90 s | Yes |
+
+**How the limit was counted.** The load is offered for a fixed time, so a run cannot end before its last commit is due and has had its least rounds of the store. Those take 85 ms at the p99 for a warm append, 163 for a new handle's and 147 for a transaction, by a model of the profile.
+Nothing else should bind. The rows are 430 MB a second, which is 36 for each relay and, in three copies, 27 for each disk. Encoding them takes 10 of the clients' 192 cores. The hottest table's relay takes in 70 MB a second and sends each copy on.
+The exception is its ten subscribers, who want 700 MB a second and so must not get that from one machine.
+
+The phases of a call at the 20% share, as p50 / p90 / p99 in ms. Quantiles do not add up.
+
+| | Behind its caller's last call | Open | Prove | Commit, or plan | Computing, within those | The whole call | Its limit, p50 / p99 |
+|---|---|---|---|---|---|---|---|
+| Warm append, hottest table | 586 / 3,451 / 6,307 | | | 838 / 1,684 / 2,324 | Under 0.1% | 1,828 / 4,506 / 7,231 | 37 / 85 |
+| Warm append, others | 845 / 3,803 / 6,570 | | | 1,036 / 2,019 / 2,638 | Under 0.1% | 2,203 / 4,933 / 7,577 | 41 / 114 |
+| First append to a table | 111 / 3,024 / 6,038 | 231 / 480 / 954 | 20 / 91 / 202 | 645 / 1,770 / 2,475 | Under 0.1% | 1,587 / 4,291 / 7,354 | 83 / 163 |
+| Transaction | 287 / 3,252 / 6,225 | 364 / 709 / 1,321 | 78 / 140 / 461 | 1,439 / 3,726 / 5,249 | 4 / 8 / 21 | 2,998 / 5,973 / 8,880 | 79 / 147 |
+| First read | 0 | 338 / 677 / 1,267 | | 8 / 136 / 333 | 3 / 11 / 32 | 381 / 750 / 1,370 | 47 / 88 |
+| Warm read | 0 | 236 / 481 / 988 | | 13 / 76 / 318 | 7 / 19 / 44 | 265 / 542 / 1,040 | 20 / 80 |
+
+What the machines did until 90% had finished, in % of their cores. *Sending* is our time in the kernel, and that of the tunnels.
+
+| | Computing | Sending | Waiting for the disk | Taken by the host | Idle | Waiting for what |
+|---|--:|--:|--:|--:|--:|---|
+| **20%:** writers and readers | 13 | 13 | 0 | 15 | 59 | Writers: 85 to 100% of their time for a relay's answer, or behind a call that waits for one. Readers: 89% for a head |
+| Relays | 10 | 18 | 0 | 25 | 48 | The store, at 45 ms a get and 87 a segment, and each other's verdicts |
+| Store | 10 | 28 | 2 | 20 | 40 | The profile's delays. Its threads also waited 45 seconds a second for a core, and ran for 35 |
+| **Full size:** writers and readers | 16 | 19 | 0 | 17 | 48 | Gets of their own, at 0.3 to 8 s each |
+| Relays | 11 | 18 | 0 | 21 | 50 | The store, at 0.3 to 1.4 s a request |
+| Store | 11 | 29 | 1 | 16 | 44 | A few of its nodes, which sent up to 269 MB a second where the mean was 27 |
+
+At 20%, a commit took 5.5 ms of processor time in writers, 8.4 in relays, 19 in the store and 1.7 in maintainers, and a read took 8 in its reader. The profiles are flat, and their largest entries are wake-ups and copies.
+
+### Why the last were last
+
+**They waited for others.** No machine of clients has over 6.3% of the slowest 1% at the 20% share, where an even part is 3.1. Those calls spent 67 to 88% of their time behind their own writer's last call.
+
+- **Every table waits for the slowest machine.** A warm append to a quiet table needs one put, which took 87 ms, and it waited 1,036. A tenth of commits are transactions, whose parts hold up their tables until each has its verdict, and that needs up to eight relays.
+  The run at 10% began worse than the one at 20%, and one of its relays had lost 63% of its cores to the host. No counter shows a wait for a verdict, so this is inferred from [earlier runs without transactions](fleet.md).
+- **The collapse is a herd on the lake's log.** A caller that gives up its relay opens the lake log itself, and that log's root holds all 100,000 names, in some megabytes. Callers asked for it 1,300 times a second, and nine in ten of those gets failed or were given up, after 8 s.
+  The nodes that held it filled their links, and one took 16 GB and was killed. Every shard on them stalled, so relays stalled, and more callers left them. Clients then made 60,000 requests a second, and relays 23,000.
+- **All passes and echoes are under one prefix.** It was asked for 10,200 gets a second, where a prefix takes 5,500, and 3,100 of them failed.
+
+Most requests are not the commits' own. Of 45,000 a second at the 10% share:
+
+| | A second |
+|---|--:|
+| Proofs of rights, on both sides | 9,500 |
+| Relays' looks at tables for their readers | 9,200 |
+| Maintainers, who open every table | 7,300 |
+| Relays' openings and looks for writers | 7,500 |
+| Relays that follow the lake log | 3,800 |
+| Relays' start: the hint of every table | 3,300 |
+| Rosters and labels | 1,900 |
+| **Segments, packs and receipts** | **1,900** |

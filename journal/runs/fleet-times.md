@@ -1,0 +1,512 @@
+# The tables of `fleet`, in full
+
+These are what `ledgerline-bench times` printed. [where-the-time-goes.md](../where-the-time-goes.md) has the machines, and what follows from them.
+Each machine's traffic passes a tunnel on that machine, so what a client took in and what it sent are both shown as the greater of the two. A copy of a long get that is broken off, because another has won, counts as failed.
+
+## `14423e6d`: `fleet duration_s=60 history.commits=50000 streams.writers=15000 streams.rate=10000 analysts.people=30000 analysts.rate=12000 drain_s=20 commit.relays=12 commit.relay_machines=12 store.machines=48`; machines: 92
+
+The course of the run. Rates are for a second, and waits in ms.
+
+| From, s | Commits due | Saved | p50 | p99 | Reads due | Answered | p50 | p99 |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 9646 | 976 | never | never | 11945 | 3234 | 7831 | never |
+| 5 | 10383 | 728 | never | never | 11097 | 2779 | never | never |
+| 10 | 9604 | 389 | never | never | 10152 | 2408 | never | never |
+| 15 | 10381 | 1116 | never | never | 9616 | 1161 | never | never |
+| 20 | 9610 | 243 | never | never | 9303 | 727 | never | never |
+| 25 | 10397 | 72 | never | never | 9212 | 1148 | never | never |
+| 30 | 9620 | 2.4 | never | never | 9189 | 139 | never | never |
+| 35 | 10348 | 0.8 | never | never | 9170 | 9.4 | never | never |
+| 40 | 9624 | 0.8 | never | never | 9209 | 73 | never | never |
+| 45 | 10383 | 19 | never | never | 9150 | 264 | never | never |
+| 50 | 9604 | 11 | never | never | 9211 | 572 | never | never |
+| 55 | 10397 | 5.8 | never | never | 9169 | 282 | never | never |
+| 60 | 0 | 10 |  |  | 0 | 214 |  |  |
+| 65 | 0 | 15 |  |  | 0 | 168 |  |  |
+| 70 | 0 | 21 |  |  | 0 | 40 |  |  |
+| 75 | 0 | 27 |  |  | 0 | 119 |  |  |
+
+When machines had saved all the commits of a phase, in seconds.
+
+| Phase | The last was due | Half | 90% | The last | Which machine |
+|---|---|---|---|---|---|
+| The start | 5 | never | never | never | 31 |
+| The rest | 60 | never | never | never | 29 |
+
+The phases of the calls that ended, in ms.
+
+| Call and phase | p50 | p90 | p99 | % of all | % of the slowest 1% |
+|---|---|---|---|---|---|
+| **First commit to a table:** 346318, and 328417 never ended | never | never | never | | |
+| behind its caller's last | 0 | 7646 | 64154 | 26 | 89 |
+| open | 1251 | 6166 | 13365 | 20 | 8.0 |
+| prove | 106 | 307 | 2799 | 1.7 | 0.1 |
+| commit or plan | 4834 | 13922 | 20554 | 52 | 2.7 |
+| **First read:** 375157, and 314428 never ended | never | never | never | | |
+| behind its caller's last | 0 | 19551 | 53611 | 54 | 78 |
+| open | 2747 | 10656 | 38063 | 41 | 22 |
+| commit or plan | 21 | 1668 | 5134 | 4.6 | 0.6 |
+| **Transaction:** 60043, and 59967 never ended | never | never | never | | |
+| behind its caller's last | 0 | 0 | 3198 | 0.5 | 0 |
+| open | 664 | 1832 | 3269 | 7.0 | 4.5 |
+| prove | 147 | 417 | 4277 | 2.0 | 0.9 |
+| commit or plan | 12374 | 16325 | 46259 | 90 | 95 |
+| **Warm commit, hottest table:** 106930, and 106827 never ended | never | never | never | | |
+| behind its caller's last | 493 | 6831 | 7859 | 16 | 0.2 |
+| commit or plan | 9863 | 16421 | 20635 | 84 | 100 |
+| **Warm commit, other tables:** 86698, and 86593 never ended | never | never | never | | |
+| behind its caller's last | 2178 | 12752 | 14974 | 36 | 79 |
+| commit or plan | 7824 | 16150 | 17794 | 63 | 21 |
+| **Warm read:** 206956, and 201001 never ended | never | never | never | | |
+| behind its caller's last | 5870 | 39213 | 54177 | 67 | 73 |
+| open | 2267 | 15496 | 38261 | 30 | 26 |
+| commit or plan | 23 | 1443 | 5074 | 2.5 | 0.3 |
+
+Which commits were the slowest.
+
+| Commits | % of all | % of the slowest 1% |
+|---|---|---|
+| First commit to a table | 58 | 56 |
+| Transaction | 10 | 10 |
+| Warm commit, hottest table | 18 | 18 |
+| Warm commit, other tables | 14 | 15 |
+| To the hottest table | 30 | 31 |
+| Due in the start | 8.0 | 5.2 |
+| Due in second 55 | 2.0 | 2.1 |
+| Due in second 25 | 2.0 | 2.0 |
+| Due in second 15 | 2.0 | 2.0 |
+| From machine 39 | 3.1 | 3.2 |
+| From machine 34 | 3.1 | 3.1 |
+| From machine 27 | 3.1 | 3.1 |
+
+The processes until 80 s, in cores.
+
+| Role | Processes | Computing | In the kernel | Waiting for a core | The busiest process | MB/s to disk | µs for a commit |
+|---|---|---|---|---|---|---|---|
+| analysts | 128 | 16 | 10 | 12 | 0.3 | 1.6 | 115640 |
+| observer | 1 | 0 | 0 | 0 | 0 | 0 | 25 |
+| relays | 12 | 10 | 5.4 | 8.5 | 1.8 | 0 | 69830 |
+| store | 48 | 21 | 15 | 44 | 1.7 | 198 | 158194 |
+| subscribers | 128 | 0.6 | 0.4 | 2.8 | 0 | 0 | 4490 |
+| upkeep | 8 | 0.6 | 0.2 | 1.2 | 0.1 | 0 | 3614 |
+| writers | 128 | 13 | 5.2 | 13 | 0.2 | 0.1 | 78571 |
+
+The machines until 80 s: each kind, with its least idle and those that took in and sent the most. The first six columns are % of the cores.
+
+| Machines of | Computing | In the kernel | Other programs | Taken by the host | Idle, for the disk | Idle | MB/s in | Out | Packets a ms | % sent again | MB/s to disk | % disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| **relays:** the mean of 12 | 11 | 5.6 | 12 | 21 | 0 | 50 | 5.8 | 9.5 | 36 | 0.3 | 0 | 0 |
+| machine 3 | 15 | 7.3 | 12 | 30 | 0 | 36 | 9.9 | 28 | 49 | 0.6 | 0 | 0 |
+| **store:** the mean of 48 | 11 | 7.9 | 21 | 16 | 0.8 | 44 | 18 | 27 | 27 | 0.1 | 4.8 | 9.1 |
+| machine 59 | 17 | 26 | 33 | 13 | 0.3 | 10 | 20 | 174 | 44 | 0.2 | 5.7 | 7.7 |
+| machine 88 | 12 | 5.9 | 22 | 11 | 0.9 | 49 | 22 | 22 | 25 | 0 | 8.0 | 9.5 |
+| machine 60 | 14 | 29 | 32 | 9.7 | 0.6 | 14 | 15 | 269 | 47 | 0.2 | 9.4 | 7.6 |
+| **writers:** the mean of 32 | 16 | 8.4 | 11 | 17 | 0 | 48 | 9.5 | 9.5 | 19 | 0.7 | 0.1 | 0 |
+| machine 39 | 15 | 10.0 | 1.3 | 55 | 0 | 20 | 7.6 | 7.6 | 16 | 0.9 | 0 | 0 |
+| machine 29 | 16 | 8.1 | 13 | 8.6 | 0 | 55 | 11 | 11 | 20 | 0.6 | 0 | 0 |
+
+The requests to the store, copies included: 83120 for each second of load.
+
+| Role | Request | A second | Mean ms | MB/s | Failed a second |
+|---|---|---|---|---|---|
+| analysts | get lake/checkpoints | 986 | 8488 | 57 | 879 |
+| analysts | get lake/end | 552 | 125 | 0 | 232 |
+| analysts | get lake/ends | 348 | 764 | 0 | 29 |
+| analysts | get lake/floor | 202 | 137 | 0.2 | 2.7 |
+| analysts | get lake/hint | 241 | 1037 | 0 | 93 |
+| analysts | get lake/labels | 1299 | 278 | 0.2 | 138 |
+| analysts | get lake/log | 4436 | 1062 | 5.4 | 503 |
+| analysts | get lake/passes | 5517 | 269 | 0 | 1914 |
+| analysts | get lake/permits | 1235 | 174 | 0 | 367 |
+| analysts | get lake/probes | 314 | 185 | 0 | 5.6 |
+| analysts | get lake/relays | 1164 | 263 | 0.5 | 612 |
+| analysts | get lake/rosters | 2595 | 184 | 2.5 | 96 |
+| analysts | get tables/checkpoints | 286 | 199 | 1.3 | 6.7 |
+| analysts | get tables/end | 524 | 304 | 0 | 20 |
+| analysts | get tables/ends | 1262 | 662 | 0 | 92 |
+| analysts | get tables/floor | 522 | 479 | 0 | 28 |
+| analysts | get tables/hint | 537 | 388 | 34 | 22 |
+| analysts | get tables/log | 11255 | 725 | 79 | 903 |
+| analysts | get tables/permits | 1987 | 301 | 0 | 73 |
+| relays | get lake/checkpoints | 1.2 | 3018 | 1.5 | 0.8 |
+| relays | get lake/ends, for readers | 356 | 88 | 0 | 3.4 |
+| relays | get lake/log | 706 | 1371 | 0.8 | 134 |
+| relays | get lake/log, for readers | 211 | 877 | 0.1 | 23 |
+| relays | get lake/passes | 1284 | 525 | 0 | 209 |
+| relays | get lake/probes | 292 | 78 | 0 | 3.3 |
+| relays | get tables/end | 1134 | 366 | 0 | 56 |
+| relays | get tables/end, for readers | 1695 | 349 | 0.1 | 65 |
+| relays | get tables/ends | 763 | 841 | 0 | 79 |
+| relays | get tables/ends, for readers | 2061 | 554 | 0 | 129 |
+| relays | get tables/floor | 535 | 368 | 0 | 21 |
+| relays | get tables/floor, for readers | 1663 | 299 | 0 | 51 |
+| relays | get tables/hint | 2086 | 58 | 0 | 7.5 |
+| relays | get tables/hint, for readers | 193 | 652 | 0 | 14 |
+| relays | get tables/inbox | 868 | 323 | 2.0 | 36 |
+| relays | get tables/log | 2774 | 616 | 2.6 | 213 |
+| relays | get tables/log, for readers | 3962 | 606 | 3.0 | 283 |
+| relays | get tables/permits | 1379 | 558 | 0 | 94 |
+| relays | get tables/permits, for readers | 309 | 730 | 0 | 27 |
+| relays | put tables/ends | 230 | 519 | 0 | 8.1 |
+| relays | put tables/inbox | 136 | 392 | 27 | 11 |
+| relays | put tables/log | 428 | 528 | 14 | 15 |
+| relays | put tables/packs | 21 | 862 | 11 | 0.6 |
+| relays | put tables/permits | 176 | 341 | 0 | 3.1 |
+| relays | put tables/permits, for readers | 188 | 501 | 0 | 7.0 |
+| subscribers | get tables/log | 106 | 1009 | 1.3 | 11 |
+| subscribers | get tables/packs | 10.0 | 1236 | 2.8 | 1.8 |
+| upkeep | get tables/end | 346 | 443 | 0 | 15 |
+| upkeep | get tables/ends | 378 | 467 | 0 | 18 |
+| upkeep | get tables/floor | 379 | 426 | 0 | 17 |
+| upkeep | get tables/hint | 334 | 530 | 0 | 18 |
+| upkeep | get tables/log | 1178 | 492 | 1.2 | 61 |
+| writers | get lake/checkpoints | 328 | 8648 | 3.9 | 314 |
+| writers | get lake/labels | 715 | 223 | 0 | 36 |
+| writers | get lake/log | 921 | 1420 | 1.2 | 144 |
+| writers | get lake/passes | 3413 | 271 | 0 | 971 |
+| writers | get lake/permits | 405 | 143 | 0 | 84 |
+| writers | get lake/probes | 206 | 170 | 0 | 5.0 |
+| writers | get lake/relays | 443 | 148 | 0.3 | 188 |
+| writers | get lake/rosters | 1218 | 140 | 1.2 | 25 |
+| writers | get tables/end | 637 | 184 | 0 | 13 |
+| writers | get tables/ends | 367 | 830 | 0 | 34 |
+| writers | get tables/floor | 178 | 310 | 0 | 5.4 |
+| writers | get tables/hint | 255 | 731 | 8.0 | 23 |
+| writers | get tables/inbox | 1590 | 925 | 2.4 | 167 |
+| writers | get tables/log | 5101 | 1294 | 31 | 785 |
+| writers | get tables/permits | 918 | 248 | 0 | 23 |
+| writers | put lake/passes | 657 | 341 | 0 | 10 |
+| writers | put tables/data | 0.5 | 1471 | 4.5 | 0 |
+| writers | put tables/inbox | 138 | 466 | 1.4 | 7.7 |
+| writers | put tables/packs | 2.4 | 681 | 1.3 | 0.1 |
+| writers | put tables/permits | 2012 | 615 | 0 | 106 |
+
+## `14423e6d`: `fleet duration_s=30 history.commits=50000 streams.writers=3000 streams.rate=2000 analysts.people=6000 analysts.rate=2400 drain_s=5 commit.relays=12 commit.relay_machines=12 store.machines=48`; machines: 92
+
+The course of the run. Rates are for a second, and waits in ms.
+
+| From, s | Commits due | Saved | p50 | p99 | Reads due | Answered | p50 | p99 |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 1984 | 1341 | 816 | 1805 | 2402 | 2058 | 405 | 972 |
+| 3 | 2022 | 1948 | 840 | 2344 | 2409 | 2217 | 412 | 1314 |
+| 6 | 1994 | 2157 | 902 | 5891 | 2396 | 2645 | 387 | 1025 |
+| 9 | 1999 | 1208 | 2277 | 7001 | 2391 | 2343 | 310 | 1072 |
+| 12 | 1857 | 1372 | 2788 | 7841 | 2388 | 2492 | 366 | 1539 |
+| 15 | 2128 | 2056 | 2824 | 8813 | 2405 | 2330 | 322 | 1081 |
+| 18 | 1989 | 1682 | 2413 | 8928 | 2412 | 2476 | 276 | 988 |
+| 21 | 1983 | 2046 | 2885 | 8292 | 2408 | 2265 | 426 | 1650 |
+| 24 | 2021 | 2062 | 2643 | 6568 | 2417 | 2543 | 271 | 1448 |
+| 27 | 1999 | 2353 | 1805 | 4572 | 2397 | 2251 | 277 | 1114 |
+| 30 | 0 | 1745 |  |  | 0 | 407 |  |  |
+| 33 | 0 | 6.7 |  |  | 0 | 0 |  |  |
+
+When machines had saved all the commits of a phase, in seconds.
+
+| Phase | The last was due | Half | 90% | The last | Which machine |
+|---|---|---|---|---|---|
+| The start | 5 | 6.74 | 7.23 | 7.26 | 42 |
+| The rest | 30 | 32.89 | 33.39 | 33.81 | 27 |
+
+The phases of the calls that ended, in ms.
+
+| Call and phase | p50 | p90 | p99 | % of all | % of the slowest 1% |
+|---|---|---|---|---|---|
+| **First commit to a table:** 37654, and 0 never ended | 1587 | 4291 | 7354 | | |
+| behind its caller's last | 111 | 3024 | 6038 | 46 | 82 |
+| open | 231 | 480 | 954 | 13 | 3.6 |
+| prove | 20 | 91 | 202 | 1.8 | 0.7 |
+| commit or plan | 645 | 1770 | 2475 | 39 | 14 |
+| **First read:** 52493, and 0 never ended | 381 | 750 | 1370 | | |
+| behind its process | 1.3 | 3.4 | 17 | 0.5 | 0.3 |
+| open | 338 | 677 | 1267 | 90 | 88 |
+| commit or plan | 7.6 | 136 | 333 | 9.4 | 11 |
+| computing, within those | 2.7 | 11 | 32 | 1.1 | 0.8 |
+| **Transaction:** 5897, and 0 never ended | 2998 | 5973 | 8880 | | |
+| behind its caller's last | 287 | 3252 | 6225 | 31 | 67 |
+| open | 364 | 709 | 1321 | 12 | 4.7 |
+| prove | 78 | 140 | 461 | 2.7 | 1.0 |
+| commit or plan | 1439 | 3726 | 5249 | 54 | 28 |
+| computing, within those | 4.4 | 8.2 | 21 | 0.2 | 0.1 |
+| **Warm commit, hottest table:** 9749, and 0 never ended | 1828 | 4506 | 7231 | | |
+| behind its caller's last | 586 | 3451 | 6307 | 55 | 88 |
+| commit or plan | 838 | 1684 | 2324 | 45 | 12 |
+| **Warm commit, other tables:** 6627, and 0 never ended | 2203 | 4933 | 7577 | | |
+| behind its caller's last | 845 | 3803 | 6570 | 55 | 86 |
+| commit or plan | 1036 | 2019 | 2638 | 45 | 14 |
+| **Warm read:** 19586, and 0 never ended | 265 | 542 | 1040 | | |
+| behind its caller's last | 0 | 0 | 0 | 0.1 | 0.5 |
+| behind its process | 1.3 | 3.4 | 17 | 0.7 | 0.2 |
+| open | 236 | 481 | 988 | 89 | 92 |
+| commit or plan | 13 | 76 | 318 | 10 | 7.6 |
+| computing, within those | 7.2 | 19 | 44 | 3.1 | 0.9 |
+
+Which commits were the slowest.
+
+| Commits | % of all | % of the slowest 1% |
+|---|---|---|
+| First commit to a table | 63 | 52 |
+| Transaction | 9.8 | 25 |
+| Warm commit, hottest table | 16 | 12 |
+| Warm commit, other tables | 11 | 11 |
+| To the hottest table | 30 | 33 |
+| Due in the start | 16 | 0 |
+| Due in second 21 | 3.3 | 13 |
+| Due in second 17 | 3.4 | 11 |
+| Due in second 18 | 3.3 | 10 |
+| From machine 34 | 3.2 | 6.3 |
+| From machine 43 | 3.2 | 6.2 |
+| From machine 27 | 3.2 | 5.8 |
+
+The processes until 33 s, in cores.
+
+| Role | Processes | Computing | In the kernel | Waiting for a core | The busiest process | MB/s to disk | µs for a commit |
+|---|---|---|---|---|---|---|---|
+| analysts | 128 | 13 | 4.1 | 4.4 | 0.2 | 0.7 | 9787 |
+| observer | 1 | 0 | 0 | 0 | 0 | 0 | 16 |
+| relays | 12 | 9.8 | 5.3 | 7.5 | 2.0 | 0 | 8448 |
+| store | 48 | 19 | 16 | 45 | 1.0 | 453 | 19187 |
+| subscribers | 128 | 1.5 | 0.6 | 1.2 | 0.2 | 0.3 | 1176 |
+| upkeep | 8 | 2.4 | 0.8 | 3.2 | 0.9 | 0 | 1740 |
+| writers | 128 | 7.2 | 2.7 | 4.1 | 0.1 | 0.4 | 5544 |
+
+The machines until 33 s: each kind, with its least idle and those that took in and sent the most. The first six columns are % of the cores.
+
+| Machines of | Computing | In the kernel | Other programs | Taken by the host | Idle, for the disk | Idle | MB/s in | Out | Packets a ms | % sent again | MB/s to disk | % disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| **relays:** the mean of 12 | 10 | 5.6 | 12 | 25 | 0 | 48 | 13 | 39 | 34 | 0.1 | 0 | 0 |
+| machine 3 | 9.3 | 5.6 | 6.8 | 45 | 0 | 33 | 6.2 | 18 | 25 | 0.2 | 0 | 0 |
+| machine 10 | 17 | 8.2 | 18 | 18 | 0 | 40 | 49 | 213 | 58 | 0.1 | 0 | 0 |
+| **store:** the mean of 48 | 9.8 | 8.2 | 20 | 20 | 1.8 | 40 | 14 | 15 | 26 | 0 | 11 | 20 |
+| machine 74 | 9.0 | 8.7 | 4.3 | 62 | 1.8 | 14 | 12 | 12 | 16 | 0.3 | 9.4 | 35 |
+| machine 49 | 11 | 7.8 | 27 | 13 | 1.8 | 38 | 20 | 20 | 32 | 0 | 11 | 17 |
+| **writers:** the mean of 32 | 13 | 4.3 | 8.6 | 15 | 0 | 59 | 13 | 13 | 11 | 0 | 0.1 | 0 |
+| machine 28 | 14 | 6.9 | 6.6 | 41 | 0 | 32 | 25 | 25 | 15 | 0.1 | 0.1 | 0 |
+| machine 27 | 29 | 8.3 | 13 | 14 | 0 | 36 | 40 | 40 | 17 | 0 | 0 | 0 |
+
+The requests to the store, copies included: 65864 for each second of load.
+
+| Role | Request | A second | Mean ms | MB/s | Failed a second |
+|---|---|---|---|---|---|
+| analysts | get lake/labels | 1351 | 44 | 0.5 | 0 |
+| analysts | get lake/passes | 2541 | 45 | 0 | 0 |
+| analysts | get lake/permits | 389 | 37 | 0 | 0 |
+| analysts | get lake/relays | 474 | 43 | 0.5 | 0 |
+| analysts | get lake/rosters | 687 | 44 | 0.7 | 0 |
+| analysts | get tables/permits | 2019 | 42 | 0 | 0 |
+| relays | get lake/checkpoints | 1.7 | 111 | 3.1 | 0.8 |
+| relays | get lake/end, for readers | 306 | 40 | 0 | 0 |
+| relays | get lake/ends | 263 | 43 | 0 | 0 |
+| relays | get lake/ends, for readers | 1022 | 45 | 0 | 0 |
+| relays | get lake/floor, for readers | 301 | 44 | 0 | 0 |
+| relays | get lake/log | 794 | 41 | 0.9 | 0 |
+| relays | get lake/log, for readers | 2511 | 49 | 3.8 | 0 |
+| relays | get lake/passes | 1429 | 48 | 0 | 0 |
+| relays | get tables/checkpoints, for readers | 160 | 48 | 2.5 | 0 |
+| relays | get tables/end | 1066 | 48 | 0 | 0 |
+| relays | get tables/end, for readers | 2020 | 45 | 0.1 | 0 |
+| relays | get tables/ends | 1148 | 48 | 0 | 0 |
+| relays | get tables/ends, for readers | 2151 | 44 | 0 | 0 |
+| relays | get tables/floor | 1425 | 45 | 0 | 0 |
+| relays | get tables/floor, for readers | 2147 | 44 | 0 | 0 |
+| relays | get tables/hint | 3956 | 31 | 0 | 0 |
+| relays | get tables/hint, for readers | 155 | 47 | 0 | 0 |
+| relays | get tables/inbox | 145 | 46 | 1.1 | 0.1 |
+| relays | get tables/log | 6444 | 52 | 7.7 | 0.1 |
+| relays | get tables/log, for readers | 4786 | 52 | 5.5 | 1.6 |
+| relays | get tables/packs, for readers | 41 | 107 | 16 | 9.2 |
+| relays | get tables/permits | 2703 | 49 | 0 | 0 |
+| relays | get tables/permits, for readers | 190 | 48 | 0 | 0 |
+| relays | put lake/passes | 288 | 83 | 0 | 0 |
+| relays | put lake/passes, for readers | 227 | 84 | 0 | 0 |
+| relays | put tables/ends | 876 | 77 | 0.1 | 0 |
+| relays | put tables/log | 3102 | 87 | 112 | 0.1 |
+| relays | put tables/packs | 39 | 170 | 19 | 0.1 |
+| relays | put tables/permits | 444 | 78 | 0 | 0 |
+| relays | put tables/permits, for readers | 151 | 79 | 0 | 0 |
+| subscribers | get tables/data | 18 | 214 | 53 | 0 |
+| subscribers | get tables/log | 77 | 57 | 7.6 | 0.2 |
+| subscribers | get tables/packs | 231 | 53 | 36 | 1.1 |
+| upkeep | get lake/checkpoints | 0.6 | 104 | 1.1 | 0.3 |
+| upkeep | get lake/log | 266 | 42 | 0.5 | 0 |
+| upkeep | get tables/end | 792 | 42 | 0 | 0 |
+| upkeep | get tables/ends | 1028 | 41 | 0 | 0 |
+| upkeep | get tables/floor | 1040 | 40 | 0 | 0 |
+| upkeep | get tables/hint | 760 | 41 | 0 | 0 |
+| upkeep | get tables/log | 3961 | 45 | 25 | 1.5 |
+| upkeep | get tables/packs | 394 | 77 | 17 | 0.5 |
+| upkeep | put tables/data | 6.0 | 241 | 14 | 0 |
+| writers | get lake/labels | 335 | 55 | 0 | 0 |
+| writers | get lake/passes | 1728 | 46 | 0 | 0 |
+| writers | get lake/permits | 258 | 40 | 0 | 0 |
+| writers | get lake/relays | 217 | 46 | 0.2 | 0 |
+| writers | get lake/rosters | 333 | 46 | 0.3 | 0 |
+| writers | get tables/permits | 2154 | 46 | 0 | 0 |
+| writers | put lake/passes | 401 | 73 | 0 | 0 |
+| writers | put lake/permits | 154 | 74 | 0 | 0 |
+| writers | put tables/data | 1.6 | 460 | 16 | 0 |
+| writers | put tables/permits | 2765 | 79 | 0 | 0 |
+
+## `14423e6d`: `fleet duration_s=30 history.commits=50000 streams.writers=1500 streams.rate=1000 analysts.people=3000 analysts.rate=1200 drain_s=5 commit.relays=12 commit.relay_machines=12 store.machines=48`; machines: 92
+
+The course of the run. Rates are for a second, and waits in ms.
+
+| From, s | Commits due | Saved | p50 | p99 | Reads due | Answered | p50 | p99 |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 987 | 578 | 1101 | 7824 | 1193 | 1040 | 406 | 1087 |
+| 3 | 1020 | 395 | 3176 | 9040 | 1206 | 915 | 681 | 2581 |
+| 6 | 997 | 1121 | 2485 | 8594 | 1199 | 1513 | 274 | 931 |
+| 9 | 997 | 952 | 2491 | 8241 | 1203 | 1169 | 267 | 1735 |
+| 12 | 930 | 1111 | 1705 | 6934 | 1190 | 1229 | 340 | 1243 |
+| 15 | 1059 | 1216 | 1132 | 5452 | 1204 | 1210 | 264 | 1080 |
+| 18 | 1003 | 1282 | 826 | 3621 | 1202 | 1209 | 248 | 925 |
+| 21 | 984 | 1185 | 466 | 1698 | 1208 | 1244 | 197 | 660 |
+| 24 | 1014 | 1028 | 382 | 1098 | 1210 | 1210 | 174 | 587 |
+| 27 | 1005 | 986 | 362 | 1182 | 1203 | 1185 | 168 | 662 |
+| 30 | 0 | 144 |  |  | 0 | 94 |  |  |
+
+When machines had saved all the commits of a phase, in seconds.
+
+| Phase | The last was due | Half | 90% | The last | Which machine |
+|---|---|---|---|---|---|
+| The start | 5 | 12.03 | 13.55 | 16.03 | 13 |
+| The rest | 30 | 30.48 | 30.78 | 30.92 | 36 |
+
+The phases of the calls that ended, in ms.
+
+| Call and phase | p50 | p90 | p99 | % of all | % of the slowest 1% |
+|---|---|---|---|---|---|
+| **First commit to a table:** 18854, and 0 never ended | 958 | 3853 | 7040 | | |
+| behind its caller's last | 0 | 2683 | 6195 | 46 | 87 |
+| open | 213 | 474 | 1055 | 16 | 4.2 |
+| prove | 0 | 93 | 184 | 2.2 | 0.6 |
+| commit or plan | 348 | 1329 | 3464 | 36 | 8.0 |
+| computing, within those | 1.4 | 2.8 | 8.3 | 0.1 | 0 |
+| **First read:** 26265, and 0 never ended | 327 | 768 | 1738 | | |
+| behind its caller's last | 0 | 0 | 0 | 0.6 | 2.8 |
+| behind its process | 1.4 | 3.4 | 17 | 0.5 | 0.1 |
+| open | 280 | 699 | 1604 | 90 | 85 |
+| commit or plan | 4.6 | 132 | 314 | 9.0 | 12 |
+| computing, within those | 2.2 | 7.3 | 23 | 0.9 | 0.3 |
+| **Transaction:** 2978, and 0 never ended | 2516 | 6348 | 9070 | | |
+| behind its caller's last | 0 | 2809 | 6214 | 25 | 63 |
+| open | 350 | 716 | 1649 | 13 | 5.4 |
+| prove | 79 | 144 | 346 | 2.9 | 1.0 |
+| commit or plan | 1540 | 3955 | 6936 | 59 | 30 |
+| computing, within those | 4.6 | 9.4 | 21 | 0.2 | 0.1 |
+| **Warm commit, hottest table:** 4815, and 0 never ended | 626 | 3877 | 7179 | | |
+| behind its caller's last | 0 | 3089 | 6378 | 60 | 89 |
+| commit or plan | 439 | 1078 | 1892 | 40 | 11 |
+| **Warm commit, other tables:** 3342, and 0 never ended | 582 | 3751 | 7131 | | |
+| behind its caller's last | 0 | 2825 | 6317 | 57 | 90 |
+| commit or plan | 467 | 1076 | 2150 | 43 | 9.5 |
+| **Warm read:** 9789, and 0 never ended | 162 | 345 | 987 | | |
+| behind its caller's last | 0 | 0 | 0 | 0.7 | 5.5 |
+| behind its process | 1.3 | 2.9 | 13 | 0.9 | 0.1 |
+| open | 142 | 304 | 924 | 89 | 91 |
+| commit or plan | 7.1 | 49 | 212 | 9.9 | 3.6 |
+| computing, within those | 3.5 | 11 | 34 | 2.7 | 0.3 |
+
+Which commits were the slowest.
+
+| Commits | % of all | % of the slowest 1% |
+|---|---|---|
+| First commit to a table | 63 | 39 |
+| Transaction | 9.9 | 45 |
+| Warm commit, hottest table | 16 | 10 |
+| Warm commit, other tables | 11 | 5.7 |
+| To the hottest table | 30 | 51 |
+| Due in the start | 16 | 32 |
+| Due in second 5 | 4.1 | 20 |
+| Due in second 6 | 3.3 | 11 |
+| Due in second 7 | 3.3 | 10 |
+| From machine 39 | 3.1 | 15 |
+| From machine 30 | 3.2 | 8.7 |
+| From machine 13 | 3.2 | 6.7 |
+
+The processes until 31 s, in cores.
+
+| Role | Processes | Computing | In the kernel | Waiting for a core | The busiest process | MB/s to disk | µs for a commit |
+|---|---|---|---|---|---|---|---|
+| analysts | 128 | 5.1 | 2.2 | 2.0 | 0.1 | 0.4 | 7488 |
+| observer | 1 | 0 | 0 | 0 | 0 | 0 | 21 |
+| relays | 12 | 6.5 | 4.1 | 3.6 | 1.2 | 0 | 10896 |
+| store | 48 | 14 | 13 | 30 | 0.8 | 263 | 27947 |
+| subscribers | 128 | 1.0 | 0.6 | 0.6 | 0.1 | 0.2 | 1595 |
+| upkeep | 8 | 1.9 | 0.7 | 1.3 | 0.5 | 0 | 2629 |
+| writers | 128 | 4.0 | 2.0 | 2.1 | 0.1 | 0.2 | 6147 |
+
+The machines until 31 s: each kind, with its least idle and those that took in and sent the most. The first six columns are % of the cores.
+
+| Machines of | Computing | In the kernel | Other programs | Taken by the host | Idle, for the disk | Idle | MB/s in | Out | Packets a ms | % sent again | MB/s to disk | % disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| **relays:** the mean of 12 | 6.8 | 4.3 | 10.0 | 22 | 0 | 57 | 6.5 | 17 | 22 | 0.1 | 0 | 0.1 |
+| machine 7 | 5.6 | 4.7 | 3.3 | 63 | 0 | 24 | 3.6 | 6.0 | 17 | 0.5 | 0 | 0.3 |
+| machine 11 | 9.2 | 4.9 | 13 | 0.5 | 0 | 72 | 16 | 100 | 34 | 0 | 0 | 0.1 |
+| **store:** the mean of 48 | 7.4 | 6.8 | 16 | 23 | 1.4 | 45 | 7.0 | 7.3 | 19 | 0 | 6.4 | 16 |
+| machine 74 | 7.1 | 8.2 | 0.3 | 69 | 2.0 | 14 | 7.7 | 7.7 | 12 | 0.3 | 6.1 | 39 |
+| machine 73 | 8.5 | 6.7 | 19 | 4.4 | 1.1 | 61 | 9.0 | 9.0 | 23 | 0 | 7.1 | 9.0 |
+| machine 54 | 8.0 | 7.3 | 16 | 25 | 1.4 | 42 | 7.8 | 14 | 18 | 0 | 7.0 | 17 |
+| **writers:** the mean of 32 | 6.2 | 2.8 | 7.2 | 18 | 0 | 65 | 5.5 | 5.5 | 6.5 | 0 | 0 | 0 |
+| machine 28 | 7.7 | 5.2 | 5.2 | 49 | 0 | 33 | 11 | 11 | 9.4 | 0.1 | 0 | 0 |
+| machine 31 | 11 | 3.4 | 9.5 | 6.1 | 0 | 70 | 21 | 21 | 11 | 0 | 0 | 0 |
+
+The requests to the store, copies included: 45309 for each second of load.
+
+| Role | Request | A second | Mean ms | MB/s | Failed a second |
+|---|---|---|---|---|---|
+| analysts | get lake/labels | 685 | 44 | 0.2 | 0 |
+| analysts | get lake/passes | 1323 | 47 | 0 | 0 |
+| analysts | get lake/permits | 200 | 44 | 0 | 0 |
+| analysts | get lake/relays | 241 | 48 | 0.2 | 0 |
+| analysts | get lake/rosters | 356 | 58 | 0.4 | 0 |
+| analysts | get tables/permits | 1007 | 42 | 0 | 0 |
+| relays | get lake/checkpoints | 1.7 | 187 | 3.3 | 0.8 |
+| relays | get lake/end, for readers | 210 | 39 | 0 | 0 |
+| relays | get lake/ends | 198 | 42 | 0 | 0 |
+| relays | get lake/ends, for readers | 683 | 43 | 0 | 0 |
+| relays | get lake/floor, for readers | 204 | 42 | 0 | 0 |
+| relays | get lake/log | 576 | 46 | 0.3 | 0 |
+| relays | get lake/log, for readers | 1884 | 55 | 1.2 | 0 |
+| relays | get lake/passes | 832 | 47 | 0 | 0 |
+| relays | get tables/checkpoints, for readers | 104 | 44 | 1.2 | 0 |
+| relays | get tables/end | 705 | 46 | 0 | 0 |
+| relays | get tables/end, for readers | 1786 | 44 | 0.1 | 0 |
+| relays | get tables/ends | 767 | 47 | 0 | 0 |
+| relays | get tables/ends, for readers | 1852 | 44 | 0 | 0 |
+| relays | get tables/floor | 999 | 45 | 0 | 0 |
+| relays | get tables/floor, for readers | 1900 | 43 | 0 | 0 |
+| relays | get tables/hint | 4152 | 33 | 0 | 0 |
+| relays | get tables/hint, for readers | 98 | 46 | 0 | 0 |
+| relays | get tables/log | 4178 | 49 | 3.0 | 0 |
+| relays | get tables/log, for readers | 3508 | 49 | 4.2 | 1.1 |
+| relays | get tables/packs, for readers | 8.2 | 96 | 2.8 | 1.9 |
+| relays | get tables/permits | 1417 | 46 | 0 | 0 |
+| relays | get tables/permits, for readers | 119 | 46 | 0 | 0 |
+| relays | put lake/passes | 260 | 75 | 0 | 0 |
+| relays | put lake/passes, for readers | 223 | 76 | 0 | 0 |
+| relays | put tables/ends | 514 | 74 | 0 | 0 |
+| relays | put tables/log | 1341 | 86 | 49 | 0 |
+| relays | put tables/packs | 7.3 | 215 | 3.4 | 0 |
+| relays | put tables/permits | 296 | 75 | 0 | 0 |
+| relays | put tables/permits, for readers | 94 | 76 | 0 | 0 |
+| subscribers | get lake/rosters | 115 | 57 | 0.1 | 0 |
+| subscribers | get tables/data | 5.9 | 193 | 17 | 0.1 |
+| upkeep | get lake/checkpoints | 0.6 | 168 | 1.3 | 0.3 |
+| upkeep | get lake/log | 221 | 46 | 0.2 | 0 |
+| upkeep | get tables/end | 784 | 41 | 0 | 0 |
+| upkeep | get tables/ends | 980 | 41 | 0 | 0 |
+| upkeep | get tables/floor | 1059 | 40 | 0 | 0 |
+| upkeep | get tables/hint | 755 | 42 | 0 | 0 |
+| upkeep | get tables/log | 3458 | 44 | 19 | 1.2 |
+| upkeep | get tables/packs | 81 | 64 | 3.6 | 0.3 |
+| upkeep | put tables/data | 2.8 | 210 | 6.7 | 0 |
+| writers | get lake/labels | 175 | 55 | 0 | 0 |
+| writers | get lake/passes | 877 | 49 | 0 | 0 |
+| writers | get lake/permits | 138 | 49 | 0 | 0 |
+| writers | get lake/relays | 115 | 51 | 0.1 | 0 |
+| writers | get lake/rosters | 174 | 57 | 0.2 | 0 |
+| writers | get tables/permits | 1088 | 48 | 0 | 0 |
+| writers | put lake/passes | 205 | 77 | 0 | 0 |
+| writers | put tables/data | 0.7 | 664 | 7.0 | 0 |
+| writers | put tables/permits | 1389 | 78 | 0 | 0 |
+
