@@ -95,10 +95,12 @@ impl Transfer {
     /// Writes an object of the backup. Call it within a turn.
     pub async fn store(&self, key: &str, bytes: Bytes) -> Result<()> {
         let length = bytes.len() as u64;
-        self.copy.objects().put(key, bytes, Hedging::Idle).await?;
+        self.copy.objects().put(key, bytes, Hedging::Idle).await.map(|()| self.note_copied(length))
+    }
+
+    pub fn note_copied(&self, length: u64) {
         let report = &mut self.counts.lock().report;
         (report.objects, report.bytes) = (report.objects + 1, report.bytes + length);
-        Ok(())
     }
 
     /// Copies an object if the original's is sound, so that no put of a copier can do harm, however late.

@@ -43,7 +43,7 @@ class Pair:
 
     def __init__(self, uri: str, proxy: Callable, replica: Options, vault: Path) -> None:
         self.uri, self.replica, self.vault, self.written = uri, replica, vault, set()
-        self.original = proxy(self.note)
+        self.original, self.hook = proxy(self.note), dated
         with ll.open(uri, self.original) as lake:
             table = lake.create_table("shipments", SCHEMA, key=["id"])
             table.append(rows(1))
@@ -54,7 +54,7 @@ class Pair:
         self.back_up(self.original)
 
     def note(self, method: str, path: str, forward: Callable) -> tuple:
-        reply = dated(method, path, forward)
+        reply = self.hook(method, path, forward)
         if method == "PUT" and reply[0] == 200:
             self.written.add(path.removeprefix("/"))
         return reply
@@ -139,6 +139,27 @@ def test_a_replica_s_own_appends_cost_no_row_and_its_original_is_told(pair: Pair
     pair.change(pair.replica, delete)
     with pytest.raises(ll.UnavailableError, match="may be a replica"):
         pair.back_up(pair.replica)
+    assert pair.held() == [[1, 2, 3], [1], [7]]
+
+
+def test_a_replica_does_not_replace_what_its_original_has_staged(pair: Pair) -> None:
+    def interrupt(method: str, path: str, forward: Callable) -> tuple:
+        # A copier reads this last, just before it saves its round.
+        keys = list(pair.vault.glob("backup/staged/tables/*/log/*/*"))
+        if path.endswith("lake/endpoints") and keys and not outcomes:
+            staged = {it: it.read_bytes() for it in keys}
+            try:
+                outcomes.append(pair.back_up(pair.replica))
+            except ll.InvalidInputError:
+                outcomes.append(all(it.read_bytes() == was for it, was in staged.items()))
+        return dated(method, path, forward)
+
+    outcomes: list[bool | None] = []
+    pair.change(pair.replica, lambda lake: lake.table("shipments").append(rows(4)))
+    pair.change(pair.original, append)
+    pair.hook = interrupt
+    pair.back_up(pair.original)
+    assert outcomes == [True]
     assert pair.held() == [[1, 2, 3], [1], [7]]
 
 

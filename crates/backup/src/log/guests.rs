@@ -1,5 +1,7 @@
 //! What a copier may stage while it is a [guest](crate::descent::Standing::Guest).
 
+use bytes::Bytes;
+use ledgerline_bucket::{Creation, Hedging, Objects};
 use ledgerline_format::backup::Cleaning;
 use ledgerline_format::{Action, Error, Operation, Record, Result, State, layout};
 
@@ -19,6 +21,16 @@ impl LogCopy {
             layout::home(self.id)
         )))
     }
+}
+
+/// Stages a segment, unless another lake's is there, which its copier may be about to save.
+pub async fn put_if_alike(backup: &Objects, key: &str, bytes: Bytes) -> Result<bool> {
+    while backup.create(key, bytes.clone()).await? != Creation::Created {
+        if let Some(found) = backup.get(key, None, Hedging::Idle).await? {
+            return Ok(found.bytes == bytes);
+        }
+    }
+    Ok(true)
 }
 
 /// Whether a backup still has all its rows, versions, pins and places after this record.

@@ -23,7 +23,7 @@ use ledgerline_log::{Floors, Head, Log};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use self::guests::only_adds;
+use self::guests::{only_adds, put_if_alike};
 use self::imports::if_it_imports;
 use self::referred::snapshots;
 use super::cut::Cut;
@@ -362,13 +362,17 @@ impl LogCopy {
                 }
             }
         }
-        let (transfer, id) = (self.transfer.clone(), self.id);
+        let (transfer, id, diverged) = (self.transfer.clone(), self.id, self.diverged());
         let put = async |(segment, bytes): (Segment, Bytes)| {
             let _turn = transfer.pace.turn(1, 0).await;
-            let key = staged_key(id, segment.position);
-            match only_closes(&segment) {
-                true => transfer.copy.objects().put(&key, bytes, Hedging::Idle).await?,
-                false => transfer.store(&key, bytes).await?,
+            let (key, length) = (staged_key(id, segment.position), bytes.len() as u64);
+            if !transfer.is_guest() {
+                transfer.copy.objects().put(&key, bytes, Hedging::Idle).await?;
+            } else if !put_if_alike(transfer.copy.objects(), &key, bytes).await? {
+                return Err(diverged.clone());
+            }
+            if !only_closes(&segment) {
+                transfer.note_copied(length);
             }
             transfer.note_done(1);
             Ok(())
