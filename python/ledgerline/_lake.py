@@ -294,6 +294,7 @@ class Lake:
         partition_types: Mapping[str, Any] | None = None,
         trust_listing: bool = False,
         moved: bool = False,
+        settings_only: bool = False,
         labels: _convert.Labels | None = None,
     ) -> AdoptReport:
         """Gives a table the rows of a Delta table, an Iceberg metadata file or a Hive-style folder.
@@ -303,6 +304,9 @@ class Lake:
         source, or raises `AlreadyExistsError` if the table has been changed in this lake. A source
         that a table would misread raises `UnsupportedError`, which names the feature. Another
         address than the last may be a copy, so it is refused unless `moved` is set.
+
+        With `settings_only`, a table that was adopted takes its source's rules, retention and
+        isolation, and no rows. It may have been changed in this lake.
 
         For a Hive-style folder, `partition_types` overrules the types that are guessed from the
         names of its folders, and `trust_listing` is as for `import_files`.
@@ -317,6 +321,7 @@ class Lake:
             types,
             trust_listing,
             moved,
+            settings_only,
             _convert.labels(labels),
         )
         return AdoptReport(**json.loads(report))

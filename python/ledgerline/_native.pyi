@@ -97,6 +97,7 @@ class Lake:
         partition_types: object,
         trust_listing: bool,
         moved: bool,
+        settings_only: bool,
         labels: dict[str, str],
     ) -> _Json: ...
     def import_files(

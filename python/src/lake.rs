@@ -259,13 +259,14 @@ impl Lake {
         partition_types: &Capsule<'_>,
         trust_listing: bool,
         moved: bool,
+        settings_only: bool,
         labels: Labels,
     ) -> PyResult<String> {
         let partition_types =
             import_schema::<arrow::datatypes::Schema>(partition_types)?.fields().clone();
         let mut options =
             AdoptOptions { partition_types, trust_listing, moved, ..AdoptOptions::default() };
-        options.table.key = key;
+        (options.table.key, options.settings_only) = (key, settings_only);
         let (lake, progress) = (self.labelled(labels)?, Progress::new("adopting").callback());
         json(run(py, adopt(&lake, table, source, &options, &progress))?)
     }

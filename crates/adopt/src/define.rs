@@ -10,7 +10,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use ledgerline::{Definition, Error, Result, TableOptions, partition_text};
 use ledgerline_data::{arrow_type, evolve, widens};
-use ledgerline_format::adoption::{Adoption, StoredField};
+use ledgerline_format::adoption::{Adoption, SETTINGS_READ, StoredField};
 use ledgerline_format::feature::ADOPTED_FILES;
 use ledgerline_format::{ColumnId, Field, PartitionField, Type};
 
@@ -46,9 +46,7 @@ pub fn definition(
         if !needed.all(|id| next.fields.iter().any(|field| field.id == *id)) {
             return Err(refuse(format!("the loss of a key's or a partition's column: {ANEW}")));
         }
-        note_lost_rules(next, inventory, &ids, !options.key.is_empty());
-        let warnings = inventory.settings.impose(next, other_partitions(next, inventory, &ids));
-        inventory.warnings.splice(..0, warnings);
+        impose(next, inventory, &ids, options);
         inventory.order.map_or(Ok(()), |order| move_on_to(next, inventory.format, order))?;
         next.properties.extend(inventory.notes.iter().cloned());
         inventory.defaulted.retain_mut(|id| ids.get(id).map(|own| *id = *own).is_some());
@@ -57,6 +55,31 @@ pub fn definition(
         }
         Ok(())
     })
+}
+
+/// Gives an adopted table its source's settings, and leaves its columns as they are.
+pub fn settings(
+    next: &mut Definition,
+    inventory: &mut Inventory,
+    options: &TableOptions,
+) -> Result<()> {
+    let mut caught_up = next.clone();
+    let ids = take_fields(&mut caught_up, inventory).map_err(|_| {
+        refuse(format!(
+            "columns that differ so much from the table's: compare its settings with the source's, \
+             and set its property {SETTINGS_READ} to \"read\""
+        ))
+    })?;
+    // An older state of the source may lack a rule.
+    inventory.order.map_or(Ok(()), |order| move_on_to(&mut caught_up, inventory.format, order))?;
+    impose(next, inventory, &ids, options);
+    Ok(())
+}
+
+fn impose(next: &mut Definition, inventory: &mut Inventory, ids: &Ids, options: &TableOptions) {
+    note_lost_rules(next, inventory, ids, !options.key.is_empty());
+    let warnings = inventory.settings.impose(next, other_partitions(next, inventory, ids));
+    inventory.warnings.splice(..0, warnings);
 }
 
 /// Adds to the source's rules its key and its `NOT NULL`s, as far as the table lacks them.

@@ -49,6 +49,8 @@ pub struct AdoptOptions {
     pub trust_listing: bool,
     /// States that the table's source has moved here. Otherwise this may be a copy, and is refused.
     pub moved: bool,
+    /// Has an adopted table take its source's settings and no rows. It may have been changed here.
+    pub settings_only: bool,
     /// For the table, if it has to be created. Its partitions are the source's.
     pub table: TableOptions,
 }
@@ -92,6 +94,9 @@ pub fn adopt<'a>(
 ) -> BoxFuture<'a, Result<AdoptReport>> {
     Box::pin(async move {
         let (place, store) = (sources::trust(lake, place)?, Store(lake));
+        if options.settings_only {
+            return take_settings(store, name, &place, options).await;
+        }
         let mut retries = 0..RETRIES;
         loop {
             // The table is read before the source, so a racing call cannot take it backwards.
@@ -132,6 +137,35 @@ async fn take_inventory(
         return Err(Error::InvalidInput(problem));
     }
     Ok(inventory)
+}
+
+async fn take_settings(
+    store: Store<'_>,
+    name: &str,
+    place: &str,
+    options: &AdoptOptions,
+) -> Result<AdoptReport> {
+    let before = Before::without_files(store.0, name).await?;
+    let mut inventory = take_inventory(store, place, options, &before).await?;
+    // The table stays with the address from which it has its files.
+    let notes = inventory.notes.clone();
+    let site = site::note(store, &mut inventory)?;
+    let table = store.0.table(name).await?;
+    let commit = table.alter(|next| {
+        site::check_source(name, Some(next), &inventory, options.moved)?;
+        if !options.moved {
+            site::check_unmoved(name, next, &site)?;
+        }
+        next.properties.extend(notes);
+        define::settings(next, &mut inventory, &options.table)
+    });
+    Ok(AdoptReport {
+        version: commit.await?.version,
+        format: inventory.format.name(),
+        source_version: inventory.version,
+        warnings: inventory.warnings,
+        ..AdoptReport::default()
+    })
 }
 
 async fn take_in(

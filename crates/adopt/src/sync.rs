@@ -47,6 +47,15 @@ impl Before {
         Ok(Self { view: Some(view), files, dead, next_row: table.next_row })
     }
 
+    /// Only its definition. Fails unless it was adopted.
+    pub async fn without_files(lake: &Lake, name: &str) -> Result<Self> {
+        let view = lake.table(name).await?.view(Target::Latest).await?;
+        if view.definition().adoption.is_none() {
+            return Err(Error::InvalidInput(format!("{name:?} was not adopted")));
+        }
+        Ok(Self { view: Some(view), ..Self::default() })
+    }
+
     pub fn definition(&self) -> Option<&Definition> {
         self.view.as_ref().map(|view| &**view.definition())
     }

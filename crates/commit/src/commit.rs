@@ -408,6 +408,13 @@ pub fn explain(table: &str, refusal: Refusal) -> Error {
                  write without that rule, remove the table's property {rule:?}"
             ))
         }
+        Refusal::Unsupported(unread) if unread == ledgerline_format::adoption::SETTINGS_READ => {
+            Error::Unsupported(format!(
+                "an older release adopted {table:?} without its source's rules, which this write \
+                 might break: adopt it again with --settings-only or settings_only=True. If the \
+                 source is gone, set the table's property {unread:?} to \"read\""
+            ))
+        }
         Refusal::Unsupported(_) => Error::Unsupported(message),
         Refusal::Malformed => Error::InvalidInput(message),
     }

@@ -51,6 +51,11 @@ impl Adoption {
         let place = self.fields.binary_search_by_key(&column, |field| field.column);
         self.fields.get(place.ok()?)
     }
+
+    /// Whether its source is a Hive-style folder, which has no identity, no ids and no rules.
+    fn is_folder(&self) -> bool {
+        self.source == self.root && self.fields.iter().all(|field| field.id.is_none())
+    }
 }
 
 /// What an adopted file's source says of it, and the file itself does not.
@@ -89,8 +94,9 @@ impl Definition {
             None if self.adoption.is_some() && !self.properties.contains_key(SETTINGS_READ) => {
                 format!(
                     "an older release adopted the table, whose source may have other partitions, so \
-                     give a filter, as with REPLACE WHERE, or adopt it again. If its partitions are \
-                     those that the job means, set its property {SETTINGS_READ} to \"read\""
+                     give a filter, as with REPLACE WHERE, or adopt it again with --settings-only. If \
+                     its partitions are those that the job means, set its property {SETTINGS_READ} \
+                     to \"read\""
                 )
             }
             None => return Ok(()),
@@ -98,21 +104,22 @@ impl Definition {
         Err(Error::Unsupported(format!("partitions cannot be overwritten dynamically: {why}")))
     }
 
-    /// The property with a [rule](RULE) of its source that stands against this change.
-    pub(crate) fn rule_against(&self, change: &Change) -> Option<&String> {
+    /// The property with a [rule](RULE) of its source that stands against this change, or
+    /// [`SETTINGS_READ`] if those rules are unknown.
+    pub(crate) fn rule_against(&self, change: &Change) -> Option<&str> {
+        let adoption = self.adoption.as_ref()?;
         let is_adoption = |next: &Arc<Self>| {
             next.adoption.as_ref().is_some_and(|it| it.revision == next.revision)
         };
-        if self.adoption.is_none()
-            || change.operation.keeps_rows()
-            || change.definition.as_ref().is_some_and(is_adoption)
-        {
+        if change.operation.keeps_rows() || change.definition.as_ref().is_some_and(is_adoption) {
             return None;
         }
         let adds = !change.add.is_empty() || matches!(change.operation, Operation::Restore(_));
         let takes = !change.remove.is_empty() || change.kill.is_some() || change.by_key.is_some();
         let mut rules = self.properties.keys().filter(|name| name.starts_with(RULE));
-        rules.find(|name| if *name == APPEND_ONLY { takes } else { adds })
+        let rule = rules.find(|name| if *name == APPEND_ONLY { takes } else { adds });
+        let are_known = adoption.is_folder() || self.properties.contains_key(SETTINGS_READ);
+        rule.map(String::as_str).or((!are_known && (adds || takes)).then_some(SETTINGS_READ))
     }
 
     /// Whether a `later` revision has the same columns, and finds them alike in adopted files.

@@ -66,6 +66,56 @@ def test_history_is_kept_for_as_long_as_delta_was_asked_to(lake, source, name):
         assert lake.table("t").settings().retention == timedelta(days=days)
 
 
+def adopt_as_an_older_release(lake, source):
+    write_deltalake(source, ROWS)
+    lake.adopt("t", source)
+    table = lake.table("t")
+    table.append(MORE)
+    table.rename_column("depot", "town")
+    table.configure(properties={"adopted-settings": None})
+    return table
+
+
+def test_an_older_releases_table_changes_no_row_until_it_has_its_sources_settings(lake, source):
+    table = adopt_as_an_older_release(lake, source)
+    asked = {"delta.appendOnly": "true", "delta.logRetentionDuration": "interval 100 weeks"}
+    DeltaTable(source).alter.set_table_properties(asked)
+    write_deltalake(source, pa.table({"id": [9], "depot": ["bern"]}), mode="append")
+    for write in "INSERT INTO t VALUES (4, 'graz')", "DELETE FROM t WHERE id = 1":
+        with pytest.raises(ll.UnsupportedError, match="--settings-only"):
+            lake.sql(write)
+    table.compact()
+    assert "700.0 days" in lake.adopt("t", source, settings_only=True).warnings[1]
+    assert table.settings().retention == timedelta(days=700)
+    with pytest.raises(ll.UnsupportedError, match="appendOnly"):
+        lake.sql("DELETE FROM t WHERE id = 1")
+    table.append({"id": [4], "town": ["graz"]})
+    assert ids(table.scan()) == [1, 2, 3, 4]
+
+
+def test_only_a_tables_own_source_gives_it_settings(lake, source, tmp_path):
+    table = adopt_as_an_older_release(lake, source)
+    write_deltalake(tmp_path / "other", ROWS)
+    with pytest.raises(ll.AlreadyExistsError, match="adopted another table"):
+        lake.adopt("t", tmp_path / "other", settings_only=True)
+    with pytest.raises(ll.NotFoundError):
+        lake.adopt("u", source, settings_only=True)
+    lake.create_table("u", ROWS.schema)
+    with pytest.raises(ll.InvalidInputError, match="not adopted"):
+        lake.adopt("u", source, settings_only=True)
+    table.configure(properties={"adopted-settings": "read"})
+    table.append({"id": [4], "town": ["graz"]})
+    assert ids(table.scan()) == [1, 2, 3, 4]
+
+
+def test_an_older_releases_folder_has_no_rules_to_miss(lake, source):
+    put(source / "a.parquet", {"id": [1]})
+    lake.adopt("t", source)
+    lake.table("t").configure(properties={"adopted-settings": None})
+    lake.table("t").append({"id": [2]})
+    assert ids(lake.table("t").scan()) == [1, 2]
+
+
 def test_icebergs_retention_and_isolation_are_kept(lake, source):
     theirs = iceberg_table(source, ROWS.schema)
     asked = {

@@ -26,6 +26,9 @@ pub struct Adopt {
     /// State that the table's source has moved to this address, and that this is no copy of it.
     #[arg(long)]
     moved: bool,
+    /// Take only the source's rules, retention and isolation. The table may have been written to.
+    #[arg(long)]
+    settings_only: bool,
 }
 
 impl Adopt {
@@ -35,6 +38,7 @@ impl Adopt {
             partition_types: texts.collect(),
             trust_listing: self.trust_listing,
             moved: self.moved,
+            settings_only: self.settings_only,
             table: TableOptions { key: self.key, ..TableOptions::default() },
         };
         let progress = Progress::new("adopting").callback();
@@ -42,10 +46,13 @@ impl Adopt {
         drop(progress);
         let report = report?;
         let AdoptReport { rows, files, files_added, files_removed, version, .. } = &report;
-        let mut text = format!(
-            "adopted {rows} rows in {files} files, {files_added} added and {files_removed} removed: \
-             version {version}"
-        );
+        let what = match options.settings_only {
+            true => "the source's settings".to_owned(),
+            false => format!(
+                "{rows} rows in {files} files, {files_added} added and {files_removed} removed"
+            ),
+        };
+        let mut text = format!("adopted {what}: version {version}");
         report.warnings.iter().for_each(|warning| text += &format!("\nnote: {warning}"));
         context.print_saved(report, text)
     }
