@@ -12,6 +12,6 @@
 
 **Cost.** One more shuffle and a sort in each such batch, also for a join that Spark broadcasts without a hint.
 
-A join of two streams, an aggregate or a function with state gives its rows in no order, so there [a key with two different rows fails its batch](../spark-unordered-rows.md).
+A join of two streams, an aggregate, a limit or a function with state gives its rows in no order, so there [a key with two different rows fails its batch](../spark-unordered-rows.md).
 
 An independent test of the fix, run by a model, found that `IN` and `NOT EXISTS` on a static table gave the oldest row if they were not broadcast. `KeptOrder` runs before Spark makes joins of them, so it now takes such a filter for a shuffle. A later test found the same of a subquery in the select list, so it takes that too, and one in a join's condition.

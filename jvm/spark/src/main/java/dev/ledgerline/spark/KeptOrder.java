@@ -21,6 +21,7 @@ import org.apache.spark.sql.catalyst.plans.logical.DeduplicateWithinWatermark;
 import org.apache.spark.sql.catalyst.plans.logical.EventTimeWatermark;
 import org.apache.spark.sql.catalyst.plans.logical.Filter;
 import org.apache.spark.sql.catalyst.plans.logical.Generate;
+import org.apache.spark.sql.catalyst.plans.logical.HintInfo;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
@@ -34,6 +35,7 @@ import org.apache.spark.sql.execution.streaming.sources.WriteToMicroBatchDataSou
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.streaming.OutputMode;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import scala.Option;
 
 /**
@@ -49,10 +51,12 @@ final class KeptOrder extends Rule<LogicalPlan> {
   /** The other steps whose rows follow the order of a stream's. An unknown step may not. */
   private static final Pattern FOLLOWERS =
       Pattern.compile(
-          "Union|CollectMetrics|Sample|Expand|Sort|(Local|Global)Limit|WithCTE|UpdateEventTime\\w+|"
+          "Union|CollectMetrics|Sample|Expand|Sort|LocalLimit|WithCTE|UpdateEventTime\\w+|"
               + "Repartition(ByExpression)?|RebalancePartitions|Deduplicate(WithinWatermark)?|"
               + "DeserializeToObject|SerializeFromObject|TypedFilter|MapElements|"
               + "MapPartitions(InR\\w*)?|MapIn(Pandas|Arrow)");
+
+  private static final String PLACE = "_ledgerline_place";
 
   /** The bits of a row's number that count the rows of its partition. */
   private static final int ROW_BITS = 33;
@@ -65,24 +69,37 @@ final class KeptOrder extends Rule<LogicalPlan> {
       return plan;
     }
     List<Expression> key = columns(write.query(), table.settings.key());
-    if (hasOrder(write.query())) {
+    boolean hasOrder = hasOrder(write.query());
+    if (hasOrder && !(upserts(write) && Branches.shareSource(write.query()))) {
       return plan.mapChildren(it -> ordered(it, key));
     } else if (key.isEmpty() || write.outputMode().equals(OutputMode.Complete())) {
       // The write itself refuses rows with no key, and an overwrite's repeated keys.
       return plan;
     }
+    LogicalPlan rows =
+        hasOrder && Branches.canBeNumbered(write.query())
+            ? Plans.withColumnsOf(
+                write.query(),
+                Branches.lastOfEach(ordered(Branches.numbered(write.query()), key), key))
+            : write.query();
     LogicalPlan grouped =
-        plan.mapChildren(it -> Plans.sorted(shuffled(it, key, Option.empty()), key, false));
+        plan.mapChildren(it -> Plans.sorted(shuffled(rows, key, Option.empty()), key, false));
     grouped.setTagValue(Insert.TAG, Insert.UNORDERED);
     return grouped;
+  }
+
+  private static boolean upserts(WriteToMicroBatchDataSource write) {
+    return LakeWriteBuilder.streamUpserts(
+        new Options(new CaseInsensitiveStringMap(asJava(write.writeOptions()))));
   }
 
   static InvalidInputException refusal(LakeTable table) {
     return new InvalidInputException(
         ("this batch gives one key of \"%s\" two different rows, and neither is the newer: rows "
-                + "have no order behind a join of streams, an aggregate or a function with state, "
-                + "or if their table has a key twice. Give one row for each key, as by choosing "
-                + "one in foreachBatch, or write to a table with a longer key")
+                + "have no order behind a join of streams, an aggregate, a limit or a function "
+                + "with state, between the branches of a union that read one source, or if their "
+                + "table has a key twice. Give one row for each key, as by choosing one in "
+                + "foreachBatch, keep each key in one branch, or give the table a longer key")
             .formatted(table));
   }
 
@@ -93,6 +110,9 @@ final class KeptOrder extends Rule<LogicalPlan> {
         && read.endOffset().isDefined()) {
       return Interrupts.plainly(
           () -> !stream.hasDoubledKey(read.startOffset().get(), read.endOffset().get()));
+    }
+    if (FileOrder.asksForFile(plan) && !isShuffled(plan)) {
+      return false;
     }
     boolean follows =
         streams.isEmpty()
@@ -116,14 +136,16 @@ final class KeptOrder extends Rule<LogicalPlan> {
     } else if (!isShuffled(plan)) {
       return plan.mapChildren(it -> ordered(it, List.of()));
     }
-    Alias place = Plans.named(new MonotonicallyIncreasingID(), "_ledgerline_place");
+    LogicalPlan rows = numbered(plan);
+    Expression place = rows.output().last();
     Option<Object> tasks =
         plan instanceof RepartitionOperation it ? Option.apply(it.numPartitions()) : Option.empty();
-    LogicalPlan rows =
-        key.isEmpty()
-            ? returned(numbered(plan, place), place.toAttribute())
-            : shuffled(numbered(plan, place), key, tasks);
-    return Plans.withColumnsOf(plan, Plans.sorted(rows, List.of(place.toAttribute()), false));
+    // The order of files is not that of their partitions, so only a sort of all rows gives it.
+    boolean sortsAll = key.isEmpty() && !place.dataType().equals(DataTypes.LongType);
+    if (!sortsAll) {
+      rows = key.isEmpty() ? returned(rows, place) : shuffled(rows, key, tasks);
+    }
+    return Plans.withColumnsOf(plan, Plans.sorted(rows, List.of(place), sortsAll));
   }
 
   /**
@@ -142,14 +164,20 @@ final class KeptOrder extends Rule<LogicalPlan> {
     return new RepartitionByExpression(Plans.seq(by), rows, tasks, Option.empty());
   }
 
-  /** Whether each of its rows comes from one row that has passed a shuffle. */
+  /** Whether each of its rows comes from one row that has passed a shuffle, or is a file's. */
   private static boolean isShuffled(LogicalPlan plan) {
+    if (FileOrder.isLost(plan)) {
+      return true;
+    }
     var streams = asJava(plan.children()).stream().filter(LogicalPlan::isStreaming).toList();
-    boolean carries =
-        CARRIERS.contains(plan.getClass())
-            || plan instanceof Join
-            || plan instanceof RepartitionOperation;
-    return streams.size() == 1 && (shuffles(plan) || carries && isShuffled(streams.get(0)));
+    return streams.size() == 1 && (shuffles(plan) || carries(plan) && isShuffled(streams.get(0)));
+  }
+
+  /** Whether a step with one stream can pass on a further column. */
+  static boolean carries(LogicalPlan plan) {
+    return CARRIERS.contains(plan.getClass())
+        || plan instanceof Join
+        || plan instanceof RepartitionOperation;
   }
 
   private static boolean shuffles(LogicalPlan plan) {
@@ -160,19 +188,32 @@ final class KeptOrder extends Rule<LogicalPlan> {
         && plan.expressions().exists(SubqueryExpression::hasInOrCorrelatedExistsSubquery)) {
       return true;
     } else if (plan instanceof Join join) {
-      var other = join.left().isStreaming() ? join.hint().rightHint() : join.hint().leftHint();
-      return !other.exists(it -> it.strategy().contains(BROADCAST$.MODULE$));
+      boolean left = isBroadcast(join.hint().leftHint());
+      boolean right = isBroadcast(join.hint().rightHint());
+      return left == right || left == join.left().isStreaming();
     }
-    return plan instanceof RepartitionOperation it && it.shuffle()
+    // Even coalesce puts partitions together by where they lie.
+    return plan instanceof RepartitionOperation
         || plan instanceof RebalancePartitions
         || plan instanceof Deduplicate
         || plan instanceof DeduplicateWithinWatermark;
   }
 
+  private static boolean isBroadcast(Option<HintInfo> hint) {
+    return hint.exists(it -> it.strategy().contains(BROADCAST$.MODULE$));
+  }
+
   /** The same rows, each of which ends in the place that it had before its first shuffle. */
-  private static LogicalPlan numbered(LogicalPlan plan, Alias place) {
-    return isShuffled(plan)
-        ? OldestFirst.carrying(plan, place.toAttribute(), it -> numbered(it, place))
-        : new Project(OldestFirst.plus(plan.output(), place), ordered(plan, List.of()));
+  private static LogicalPlan numbered(LogicalPlan plan) {
+    if (FileOrder.isLost(plan)) {
+      var order = FileOrder.of(plan);
+      return new Project(
+          OldestFirst.plus(plan.output(), Plans.named(order.place(), PLACE)), order.files());
+    } else if (isShuffled(plan)) {
+      LogicalPlan rows = numbered(plan.children().find(LogicalPlan::isStreaming).get());
+      return OldestFirst.carrying(plan, rows.output().last(), it -> rows);
+    }
+    Alias place = Plans.named(new MonotonicallyIncreasingID(), PLACE);
+    return new Project(OldestFirst.plus(plan.output(), place), ordered(plan, List.of()));
   }
 }

@@ -61,6 +61,11 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
         : new Keyed(table, info);
   }
 
+  /** Whether a stream with these options gives each key its last row. */
+  static boolean streamUpserts(Options options) {
+    return options.choice(DUPLICATES, REPLACE, REFUSE, KEEP).equals(REPLACE);
+  }
+
   @Override
   public WriteBuilder truncate() {
     overwrites = true;

@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Table;
-import dev.ledgerline.TableOptions;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.api.java.UDF0;
-import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.Test;
 
@@ -23,22 +21,6 @@ class KnownIssuesTest extends WithSpark {
     write(table::upsert, 1, 500);
     sql("INSERT OVERWRITE t TABLE copy");
     assertThat(Fixtures.rows(table)).as("a refusal would leave 1 500").containsExactly("1 10");
-  }
-
-  @Test
-  void theLastBranchOfUnionsWinsOverNewerRows() throws Exception {
-    Table source = table("a", TableOptions.DEFAULT, 1, 10);
-    write(source::append, 1, 20);
-    Table target = table("b", Fixtures.KEYED);
-    Dataset<Row> rows = spark.readStream().table("a");
-    rows.where("kg > 15")
-        .union(rows.where("kg <= 15"))
-        .writeStream()
-        .option("checkpointLocation", folder.resolve("live").toString())
-        .trigger(Trigger.AvailableNow())
-        .toTable("b")
-        .awaitTermination();
-    assertThat(Fixtures.rows(target)).as("the newer row is 1 20").containsExactly("1 10");
   }
 
   @Test

@@ -128,6 +128,8 @@ class StreamsTest extends WithSpark {
                   expr("zero <= kg AND 998 - kg IN (%s)".formatted(ALL_WEIGHTS)),
                   "left")
               .drop("zero");
+      case "both" ->
+          rows.hint("broadcast").join(weights.orderBy(expr("-kg")).hint("broadcast"), "kg");
       case "join" -> weights.join(rows, "kg");
       default -> rows.join(weights.hint(step), "kg");
     };
@@ -144,6 +146,7 @@ class StreamsTest extends WithSpark {
         "on",
         "broadcast",
         "repartition broadcast coalesce",
+        "both",
         "distinct",
         "recent",
         "map repartition map shuffle_hash",
