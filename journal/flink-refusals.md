@@ -22,7 +22,16 @@ Behind an aggregate, an outer join, a rank, a computed key or a filter of old ro
 
 To refuse every such operator would stop sums of appends, which never lose a key. So the sink also goes by the kinds of rows that the planner says its query gives. A wrong guess was that every filter must be refused. Flink 2.1 moves a filter of upserts into its `ChangelogNormalize`, which gives a true delete, so those jobs are exact. Every join of updates is refused, although one on the two keys alone is right: the graph does not say which equalities are on keys.
 
-A column that is added while a job runs is not checked, and is kept as the setting would have it. That stays a known issue. A check at each barrier must tell an added column from a renamed one, which a running sink survives, and the Java library shows no ids of columns. To count the columns would miss a drop and an addition.
+A column that is added while a job runs escaped that refusal. It also escaped the two changes that only a plan with unlisted columns gets: no mini-batch of a source's upserts, and aligned checkpoints.
+So a sink with any such plan looks at its table before it sends on a checkpoint's rows. The native library compares ids of columns, since a running sink survives a rename, and a count would miss a drop and an addition.
+
+| Fail when | |
+|---|---|
+| A column is added | Stops the usual way to widen a job, which is to add the column and then deploy the new query. Not built |
+| A key's retraction is followed by its row | A mini-batch has folded those before the sink sees them. Not built |
+| The new column has a value | Chosen. An empty column has nothing to keep or lose, and a value that comes after the look is newer than the checkpoint's rows |
+
+It costs each such subtask one read of the table's latest version for a checkpoint with rows, and a count while there is a new column. That was not timed. `AddedColumnsTest` has the cases.
 
 ## Shapes that Flink gets wrong
 

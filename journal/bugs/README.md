@@ -433,6 +433,7 @@ One that is marked open may be so only in part, and its file says which.
 - [Flink passed over hints that it did not know](flink-ignored-hints.md)
 - [Flink's refusal named a `sink.replay-from` that was refused too](flink-named-useless-replay.md)
 - [Flink reordered a key's changes in three ways](flink-reordered-a-keys-changes.md)
+- [Flink gave a keyed table a key's older append](flink-reordered-appends.md)
 - [A failed `REPLACE TABLE` in Flink left the table empty](flink-replace-emptied-table.md)
 - [A restore, or a name that passed to another column, stopped a Flink sink for good](flink-sink-stuck-after-restore.md)
 - [A Flink source that was never behind could not resume](flink-source-expired-on-quiet-table.md)

@@ -1,11 +1,12 @@
 //! A table, but for its rows. Java holds no handle on one: each call names it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::slice;
 use std::time::Duration;
 
 use ledgerline::{
-    Definition, Isolation, Lake, Settings, Table, TableId, Token, Transaction, TransactionTable,
-    Version,
+    Definition, Isolation, Lake, Settings, Table, TableId, TableView, Token, Transaction,
+    TransactionTable, Version,
 };
 use ledgerline_data::evolve;
 use serde::Deserialize;
@@ -96,6 +97,11 @@ pub enum Call {
         to: Bound,
         schema: SchemaAt,
     },
+    /// Names a view's columns that a destination lacks, whole or in part.
+    ColumnsBeyond {
+        to: Bound,
+        view: Handle<TableView>,
+    },
 }
 
 /// A `field` is the place of one among the call's `fields`.
@@ -163,6 +169,15 @@ impl Call {
                 let destination = to.get()?;
                 schema.write(destination.schema())?;
                 Ok(json!(Settings::of(destination.definition())))
+            }
+            Self::ColumnsBeyond { to, view } => {
+                let ids = |fields| evolve::all_fields(fields).into_iter().map(|it| it.id);
+                let (to, view) = (to.get()?, view.get()?);
+                let known = BTreeSet::from_iter(ids(&to.definition().fields));
+                let columns = view.definition().fields.iter();
+                let beyond =
+                    columns.filter(|it| ids(slice::from_ref(it)).any(|id| !known.contains(&id)));
+                Ok(beyond.map(|it| it.name.as_str()).collect())
             }
             Self::Check { to, schema } => {
                 let destination = to.get()?;

@@ -67,6 +67,15 @@ public final class TableView implements AutoCloseable {
     return new TableView(call.with("view", handle).run(), lake);
   }
 
+  /**
+   * The names of its columns that a job was planned without, or without one of their fields. A
+   * column that was only renamed or widened is not among them. Makes no request.
+   */
+  public List<String> columnsBeyond(Destination planned) {
+    Call call = planned.call("table", "columns_beyond", lake).with("view", handle);
+    return Values.list(call.run(), JsonNode::asText);
+  }
+
   /** All its rows and columns. Makes no request. */
   public Scan scan() {
     return new Scan(lake, new Scan.Asked(handle, null, null));

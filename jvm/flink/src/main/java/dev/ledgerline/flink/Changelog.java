@@ -113,6 +113,11 @@ record Changelog(Step last) {
     }
   }
 
+  /** Whether a mini-batch may make an update of a source's delete and insert. */
+  boolean foldsDeletes() {
+    return steps(NORMALIZE).anyMatch(Operators::isBatched);
+  }
+
   /** Has no mini-batch make an update of a source's delete and insert. */
   void keepDeletes() {
     steps(NORMALIZE).forEach(Operators::unbatch);

@@ -12,6 +12,9 @@ final class Demands implements Serializable {
   /** Whether it gives old rows, though Flink's planner expects none. */
   boolean oldRows;
 
+  /** Whether its inserts must keep their order, since a sink takes each key's last. */
+  boolean inOrder;
+
   /** Whether {@link LakeJobs#check} has seen its job. */
   boolean isChecked;
 }

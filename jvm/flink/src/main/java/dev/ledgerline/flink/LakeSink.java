@@ -24,6 +24,7 @@ import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.types.logical.RowType;
+import org.apache.flink.types.RowKind;
 
 /**
  * Writes a stream to a table, exactly once. A table with a key takes changes, and any other
@@ -209,16 +210,25 @@ public final class LakeSink {
     if (layout.isKeyed()) {
       changelog.giveOldRows();
       upstream.keepUpdatesWhole();
+      upstream.keepInsertsInOrder();
       if (!layout.covers(schema)) {
         upstream.alignCheckpoints();
         changelog.keepDeletes();
       }
     }
+    boolean hidesDeletes = layout.isKeyed() && upstream.mayHideDeletes(kinds);
+    // Only a plan that leaves columns out is rid of these.
+    boolean foldsOrParts =
+        layout.isKeyed()
+            && !kinds.containsOnly(RowKind.INSERT)
+            && (changelog.foldsDeletes()
+                || env.getCheckpointConfig().isUnalignedCheckpointsEnabled());
     var updates =
         new StageOperator.Updates(
             upstream.deletesToUpdate(),
             upstream.mayPartUpdates(env.getCheckpointConfig()),
-            layout.isKeyed() && !layout.covers(schema) && upstream.mayHideDeletes(kinds));
+            hidesDeletes && !layout.covers(schema),
+            (hidesDeletes || foldsOrParts) && layout.covers(schema));
     return input.transform(
         "Stage " + table,
         PrimitiveArrayTypeInfo.BYTE_PRIMITIVE_ARRAY_TYPE_INFO,

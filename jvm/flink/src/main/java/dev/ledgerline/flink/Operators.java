@@ -119,11 +119,15 @@ final class Operators {
     }
   }
 
+  /** Whether a ChangelogNormalize was planned to take mini-batches. */
+  static boolean isBatched(Step step) {
+    return operator(step) instanceof KeyedMapBundleOperator;
+  }
+
   /** Has a ChangelogNormalize take rows one by one, even if mini-batches are on. */
   static void unbatch(Step step) {
-    Object operator = operator(step);
-    if (operator instanceof KeyedMapBundleOperator) {
-      write(operator, "bundleTrigger", new CountBundleTrigger<>(1));
+    if (isBatched(step)) {
+      write(operator(step), "bundleTrigger", new CountBundleTrigger<>(1));
     }
   }
 

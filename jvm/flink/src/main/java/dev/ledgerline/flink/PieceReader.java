@@ -139,7 +139,8 @@ final class PieceReader implements SourceReader<RowData, Piece> {
   @Override
   public void addSplits(List<Piece> more) {
     // Flink deals restored state out from the first subtask on, and an ordered read has one piece.
-    if (!reading.isReadBy(context.getIndexOfSubtask())) {
+    // Earlier releases read inserts in no order, and those pieces are finished where they are.
+    if (reading.givesChanges() && !reading.isReadBy(context.getIndexOfSubtask())) {
       throw reading.refusal("was not reading in order before: start the job with no state", null);
     }
     pieces.addAll(more);

@@ -95,7 +95,7 @@ record Reading(
 
   /** Flink keeps the order of rows only from one subtask to another. */
   boolean isReadBy(int subtask) {
-    return subtask == 0 || !givesChanges();
+    return subtask == 0 || !(givesChanges() || demands.inOrder);
   }
 
   String name() {

@@ -86,7 +86,12 @@ final class Refusals {
   }
 
   private static void refuseUnlistedColumns(Submitted step) {
-    if (step.operator() instanceof StageOperator stage && stage.updates().mayKeepDeletedValues()) {
+    if (!(step.operator() instanceof StageOperator stage)) {
+      return;
+    } else if (stage.updates().needAllColumns()
+        && !Hazard.UNLISTED_COLUMNS.isAllowedIn(step.job())) {
+      stage.refuseAddedColumns();
+    } else if (stage.updates().mayKeepDeletedValues()) {
       Hazard.UNLISTED_COLUMNS.refuse(
           step.job(),
           ("this job leaves out columns of \"%s\", and its sink cannot tell an update from a row"

@@ -46,6 +46,7 @@ final class StageOperator extends AbstractStreamOperator<byte[]>
   private final Layout layout;
   private final RowKey key;
   private final Updates updates;
+  private boolean refusesAddedColumns;
 
   private transient Retractions retractions;
   private transient ListState<byte[]> state;
@@ -67,8 +68,13 @@ final class StageOperator extends AbstractStreamOperator<byte[]>
    * @param mayBeParted whether a barrier may come between the halves
    * @param mayKeepDeletedValues whether it leaves columns out, and could take a row that goes and
    *     comes back for an update
+   * @param needAllColumns whether it leaves none out, and could go wrong if it did
    */
-  record Updates(boolean mayBeDeletes, boolean mayBeParted, boolean mayKeepDeletedValues)
+  record Updates(
+      boolean mayBeDeletes,
+      boolean mayBeParted,
+      boolean mayKeepDeletedValues,
+      boolean needAllColumns)
       implements Serializable {}
 
   StageOperator(Target target, Layout layout, RowKey key, Updates updates) {
@@ -88,6 +94,10 @@ final class StageOperator extends AbstractStreamOperator<byte[]>
 
   Updates updates() {
     return updates;
+  }
+
+  void refuseAddedColumns() {
+    refusesAddedColumns = true;
   }
 
   @Override
@@ -221,6 +231,9 @@ final class StageOperator extends AbstractStreamOperator<byte[]>
       handOver();
     }
     if (upload != null) {
+      if (refusesAddedColumns) {
+        AddedColumns.refuseValues(target.destination(), lake);
+      }
       output.collect(new StreamRecord<>(upload.finish().toBytes()));
       upload = null;
     }

@@ -98,6 +98,20 @@ record Upstream(Transformation<?> last) {
     readings().forEach(it -> it.demands().wholeUpdates = true);
   }
 
+  /** Has one subtask follow each table whose inserts come here through no step with state. */
+  void keepInsertsInOrder() {
+    keepInsertsInOrder(new Step.Planned(last));
+  }
+
+  private static void keepInsertsInOrder(Step step) {
+    step.reading()
+        .filter(Reading::follows)
+        .ifPresent(it -> it.demands().inOrder = !it.givesChanges());
+    if (!step.keepsState()) {
+      step.inputs().forEach(Upstream::keepInsertsInOrder);
+    }
+  }
+
   /** Has no barrier overtake rows on their way here. */
   void alignCheckpoints() {
     steps(PartitionTransformation.class)

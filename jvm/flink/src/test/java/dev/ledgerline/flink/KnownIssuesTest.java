@@ -19,27 +19,6 @@ class KnownIssuesTest extends WithSql {
     assertThat(rows("t")).as("both should be refused").containsExactly("null", "null");
   }
 
-  /** No row has the weight 1 for a moment, so that key is deleted and comes back. */
-  @Test
-  void keysThatComeBackKeepTheValuesOfColumnsThatWereAddedMeanwhile() throws Exception {
-    sql.getConfig().set("parallelism.default", "1");
-    sql.createTemporarySystemFunction("meanwhile", IsolationTest.Meanwhile.class);
-    elsewhere(
-        "CREATE TABLE log (id BIGINT NOT NULL, kg BIGINT NOT NULL)",
-        "CREATE TABLE u (kg BIGINT PRIMARY KEY, ids BIGINT)",
-        "INSERT INTO log VALUES (1, 1), (1, 2), (7, 1)",
-        "INSERT INTO u VALUES (1, 0)");
-    IsolationTest.MEANWHILE.set(
-        () -> {
-          elsewhere("ALTER TABLE u ADD COLUMN owner VARCHAR", "UPDATE u SET owner = 'ann'");
-          return null;
-        });
-    run(
-        "INSERT INTO u SELECT kg, SUM(id) FROM (SELECT id, MAX(meanwhile(kg)) AS kg"
-            + " FROM log /*+ OPTIONS('scan.follow' = 'false') */ GROUP BY id) GROUP BY kg");
-    assertThat(rows("u")).as("1 should have no owner").containsExactly("1 7 ann", "2 1 null");
-  }
-
   @Test
   void castsThatOverflowInTheConditionsOfJoinsFail() throws Exception {
     connect(EnvironmentSettings.inBatchMode());

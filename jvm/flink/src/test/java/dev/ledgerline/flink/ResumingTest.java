@@ -14,6 +14,7 @@ import org.apache.flink.table.api.TableResult;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What happens to a job's tables must not stop it for good. */
@@ -104,6 +105,24 @@ class ResumingTest extends WithSql {
         .hasStackTraceContaining("'scan.accept-columns' to 5");
     await(start(accepting.formatted(5)), () -> rows("u").size() >= 2);
     assertThat(rows("u")).containsExactly("1 10", "2 20");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"t, ''", "u, ''", "u, PRIMARY KEY"})
+  void jobsResumeOnTablesThatWereUndropped(String table, String key) throws Exception {
+    String savepoint =
+        startCopy(key)
+            .getJobClient()
+            .orElseThrow()
+            .stopWithSavepoint(false, folder.toString(), SavepointFormatType.CANONICAL)
+            .get();
+    sql.getConfig().set("execution.state-recovery.path", savepoint);
+    append(2);
+    lake.dropTable(table);
+    command("undrop", table);
+    append(3);
+    await(start(COPY), () -> rows("u").contains("3 30"));
+    assertThat(rows("u")).containsExactly("1 10", "2 20", "3 30");
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.ledgerline.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.Fixtures;
 import dev.ledgerline.Table;
 import dev.ledgerline.Where;
 import java.util.Locale;
@@ -111,6 +112,34 @@ class UpdatesTest extends WithSql {
             "INSERT INTO parcels (id, kg) SELECT id, kg FROM noted /*+ OPTIONS('scan.version' = '1', 'scan.follow' = 'true', 'scan.parallelism' = '1') */");
     await(job, () -> parcels(Where.equal("id", 100)) == 1);
     assertThat(parcels(Where.greater("kg", 18_999))).isEqualTo(101);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " /*+ OPTIONS('scan.parallelism' = '2') */"})
+  void keysKeepTheOrderOfTheirAppends(String hint) throws Exception {
+    // Rows wait in each subtask's buffers until the next checkpoint.
+    sql.getConfig()
+        .set("parallelism.default", "3")
+        .set("execution.buffer-timeout.enabled", "false")
+        .set("execution.checkpointing.interval", "1 s");
+    Table log = lake.createTable("log", Fixtures.PAIRS);
+    Pipeline.write(log, Table::append, -1, 0);
+    TableResult job = start("INSERT INTO weights SELECT id, kg + 1 FROM log" + hint);
+    await(job, () -> rows("weights").size() == 1);
+    for (long id = 0; id < 30; id++) {
+      Pipeline.write(log, Table::append, id, 0, id, 1);
+      Pipeline.write(log, Table::append, id, 2);
+    }
+    // The second lies in a later checkpoint than all those rows.
+    for (int last = 30; last < 32; last++) {
+      Pipeline.write(log, Table::append, last, 2);
+      String row = last + " 3";
+      await(job, () -> rows("weights").contains(row));
+    }
+    assertThat(rows("weights"))
+        .hasSize(33)
+        .filteredOn(it -> !it.endsWith(" 3"))
+        .containsExactly("-1 1");
   }
 
   @Test
