@@ -26,7 +26,16 @@ That failure ignores `errors.tolerance`. The fault is in the settings, so every 
 That rule first looked only backwards, so a partition that began with tombstones lost them in silence, as one does after its offset is set. Now a table also keeps the offset of the first delete since keys last agreed, and a record with another key then fails the task and names it.
 Text like `Struct{id=P1}` is refused at once. The check also came after the key's conversion, so with an integer key such tombstones did become dead letters. It now comes first.
 
-**Open.** If no record of a partition has both a key and a value, nothing shows that `"P1"` in quotes is not the key's own text. To fail at each tombstone that finds no row would stop compacted topics and topics of deletes.
+If no record of a partition has both a key and a value, nothing shows that `"P1"` in quotes is not the key's own text. To fail at each tombstone that finds no row would stop compacted topics and topics of deletes.
+So the rule for `Struct{id=P1}` became one for all text that another converter may have written: quotes, brackets, an object, a control character, or bytes that are no UTF-8. Avro and Protobuf from a schema registry begin with a zero byte.
+To refuse those outright would stop tables whose keys really are such text. So a table keeps one more offset once a record has put a row under such a key, and its tombstones then pass. Kafka's `HoistField$Key` says the same by hand, so there is no new setting.
+A key that reads as plain text is still taken as it stands. Bare Avro of 16 to 63 bytes does, since its length is then a printable character.
+
+## Aborted transactions
+
+Connect's consumer reads uncommitted records by default, so a table got the rows of every transaction that Kafka Streams or a source connector had aborted, and then their repeats. No test had a transactional producer.
+A connector has no say in its consumer's settings, and a record does not show that it is transactional. To demand `isolation.level` would have stopped every connector, most for nothing. So where nobody has set it, the task sets it in the consumer's private field before the first poll.
+The consumer of the group's newer protocol has no such field within reach, and there the task refuses to start. `TransactionsTest` has the cases.
 
 ## Nulls
 

@@ -44,7 +44,9 @@ With no transforms, a table that has a partition's offsets under another name mi
 
 Their offsets, starts, tentative offsets and half-made changes are all read. At its first start a task copies a start that only the group has into a table, and marks routed tables with their names.
 `EarlierReleasesTest` has each state. We also ran the two earlier connectors themselves on a real broker, the older on the library of 0.3, and then this one: all 19 cases gave each record as often as was asked. They had stopped, rewound and lost groups, set and reset offsets, routes, and starts at the end.
-One case cannot be told: a routed table that was renamed before this release first ran, and that the group does not name.
+A routed table that the group does not name may have been renamed before this release first ran. To mark it with its present name was a guess, and its successor then got its records again.
+Now it stays unmarked while it is ahead of the start, and the task fails at a record that such a table has passed and that the record's own table lacks. To fail at the start would have stopped every routed connector that had crashed or lost its group.
+That is the first option above, but only for what an earlier release stored. It wrongly stops a connector that crashed between two tables' commits just before its upgrade.
 
 ## Cost
 

@@ -53,13 +53,12 @@ record Columns(Schema schema, List<String> key) {
   }
 
   private Change delete(SinkRecord record, Object recordKey) {
-    if (recordKey instanceof String text && text.startsWith("Struct{") && text.endsWith("}")) {
-      throw BadRecords.intolerable(
-          record,
-          "it is not known which row this deletes, since its key is a struct that was written as"
-              + " text. Have the source write its keys with JsonConverter, and delete that row");
+    boolean isEncoded = EncodedKey.is(recordKey);
+    try {
+      return new Change(this, keyCells(recordKey), true, Set.of(), false, isEncoded);
+    } catch (DataException unfit) {
+      throw isEncoded ? EncodedKey.refusal(record) : unfit;
     }
-    return new Change(this, keyCells(recordKey), true);
   }
 
   private boolean has(String column) {
@@ -77,7 +76,8 @@ record Columns(Schema schema, List<String> key) {
       given.computeIfAbsent(column, it -> fromKey(recordKey, it));
     }
     var cells = Cells.convertMembers(schema.getFields(), given, true);
-    return new Change(this, cells, false, unchanged, recordKey != null && !names(recordKey, cells));
+    boolean hasOtherKey = recordKey != null && !names(recordKey, cells);
+    return new Change(this, cells, false, unchanged, hasOtherKey, EncodedKey.is(recordKey));
   }
 
   /** Whether a tombstone with this key would delete this row. */

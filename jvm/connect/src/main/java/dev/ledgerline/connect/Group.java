@@ -110,8 +110,12 @@ final class Group {
     }
     places.move(settled);
     starts.forEach((it, start) -> offsets.put(it, new GroupOffset(start)));
+    names.forgetUnmarked(unread);
     settled.forEach(
         (held, place) -> {
+          if (config.mayRoute() && place.next() > 0 && place.mark().isEmpty()) {
+            names.noteUnmarked(new Held(held.table(), place));
+          }
           if (named.get(place.partition()).contains(held)
               || !place.isEmpty() && !new Held(held.table(), place).isRenamed(config)) {
             names.note(held.table(), place);

@@ -73,6 +73,7 @@ public final class LakeSinkTask extends SinkTask {
     worker = new Worker(context);
     positions = new Positions(worker);
     config.checkConsumer(worker.settings("consumer."));
+    config.chooseIsolation(worker);
     decoder = config.decoder(worker);
     badRecords = new BadRecords(context.errantRecordReporter(), config.toleratesBadRecords());
     lake = config.open();

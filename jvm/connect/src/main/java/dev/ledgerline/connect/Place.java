@@ -27,6 +27,7 @@ import org.apache.kafka.connect.sink.SinkRecord;
  *   <li>{@code gps-0/reset} is there while a reset may have been meant for this partition too.
  *   <li>{@code gps-0/other-key} is the offset of the first record whose key was not its row's.
  *   <li>{@code gps-0/deleted} is that of the first delete since a record's key was its row's.
+ *   <li>{@code gps-0/as-text} is that of the first record whose {@link EncodedKey} was its row's.
  *   <li>{@code gps-0/start/ID} is an offset before which the connector wants no record for any
  *       table.
  *   <li>{@code gps-0/was} and the like hold all those after a change of offsets, which may fail.
@@ -48,6 +49,7 @@ record Place(TopicPartition partition, Map<String, Long> held) {
   private static final String RESET = "/reset";
   private static final String OTHER_KEY = "/other-key";
   private static final String DELETED = "/deleted";
+  private static final String AS_TEXT = "/as-text";
   private static final String START = "/start";
   private static final String SET = "/set";
   private static final String WAS = "/was";
@@ -256,6 +258,9 @@ record Place(TopicPartition partition, Map<String, Long> held) {
     var marked = new HashMap<>(held);
     if (change.deletes()) {
       requireRowKeys(record);
+      if (change.hasEncodedKey() && !held.containsKey(AS_TEXT)) {
+        throw EncodedKey.refusal(record);
+      }
       marked.putIfAbsent(DELETED, record.originalKafkaOffset());
     } else if (change.hasOtherKey()) {
       if (held.containsKey(DELETED)) {
@@ -264,6 +269,9 @@ record Place(TopicPartition partition, Map<String, Long> held) {
       marked.putIfAbsent(OTHER_KEY, record.originalKafkaOffset());
     } else if (record.key() != null) {
       marked.remove(DELETED);
+      if (change.hasEncodedKey()) {
+        marked.putIfAbsent(AS_TEXT, record.originalKafkaOffset());
+      }
     }
     return new Place(partition, marked);
   }

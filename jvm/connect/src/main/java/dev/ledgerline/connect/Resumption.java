@@ -122,7 +122,10 @@ record Resumption(
 
   /** Has tables keep a start that no task has chosen, so that it outlives the group. */
   private Place withStart(Held held, Place place, long start) {
-    Place marked = config.mayRoute() ? place.marked(held.mark(config)) : place;
+    // Only an earlier release's group knows the name by which records went to an unmarked table.
+    boolean mayBeMarked =
+        place.next() <= start || named.contains(held) && !GroupOffset.isOwn(committed);
+    Place marked = config.mayRoute() && mayBeMarked ? place.marked(held.mark(config)) : place;
     boolean isGiven =
         goesByGroup() ? !GroupOffset.isOwn(committed) : held.place().asked().isPresent();
     boolean saysMore =

@@ -177,6 +177,18 @@ final class SinkConfig extends AbstractConfig {
     }
   }
 
+  /** Kafka's default would give a table the records of transactions that their producer aborts. */
+  void chooseIsolation(Worker worker) {
+    String name = ConsumerConfig.ISOLATION_LEVEL_CONFIG;
+    boolean isChosen =
+        originals().containsKey(OVERRIDE + name) || worker.settings("consumer.").containsKey(name);
+    if (!isChosen && worker.consumer().isPresent() && !worker.readCommitted()) {
+      throw new ConfigException(
+          "this consumer would give the records of aborted transactions: set %s%s to read_committed"
+              .formatted(OVERRIDE, name));
+    }
+  }
+
   private String ofConsumer(String name, Map<String, Object> ofWorker) {
     return String.valueOf(originals().getOrDefault(OVERRIDE + name, ofWorker.get(name))).strip();
   }

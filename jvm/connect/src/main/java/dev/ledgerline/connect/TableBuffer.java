@@ -102,6 +102,7 @@ final class TableBuffer {
       return;
     }
     if (!place.covers(record)) {
+      names.requireNoUnmarkedPredecessor(table, record, topicId);
       lane.add(record, topicId, this::convert);
     } else if (place.isOlderThan(record) && fits(record)) {
       // A stored time may leave out the bad records, so only a good one's time is a sign.

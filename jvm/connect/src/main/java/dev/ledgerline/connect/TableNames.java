@@ -20,6 +20,8 @@ final class TableNames {
   private final Map<String, Long> missedAtNanos = new HashMap<>();
   private final Map<Route, Saved> furthest = new HashMap<>();
 
+  private final Map<TopicPartition, Held> unmarked = new HashMap<>();
+
   private record Route(String name, TopicPartition partition) {}
 
   private record Saved(long table, Place place) {}
@@ -40,6 +42,36 @@ final class TableNames {
   boolean isInPredecessor(Table table, SinkRecord record, String topicId) {
     Saved saved = furthest.get(new Route(table.name(), Place.partitionOf(record)));
     return saved != null && saved.table != table.id() && saved.place.hasPassed(record, topicId);
+  }
+
+  /** Notes that an earlier release gave a table records, and did not store under which name. */
+  void noteUnmarked(Held held) {
+    unmarked.merge(
+        held.place().partition(),
+        held,
+        (old, now) -> old.place().next() > now.place().next() ? old : now);
+  }
+
+  void forgetUnmarked(Set<TopicPartition> partitions) {
+    partitions.forEach(unmarked::remove);
+  }
+
+  /** Fails if a record that its table lacks may be in one that had the name before. */
+  void requireNoUnmarkedPredecessor(Table table, SinkRecord record, String topicId) {
+    Held other = unmarked.get(Place.partitionOf(record));
+    if (other != null && other.place().isOf(topicId) && other.place().covers(record)) {
+      throw BadRecords.intolerable(
+          record,
+          ("an earlier release took the table \"%s\" up to offset %s, perhaps under the name"
+                  + " \"%s\". %sthe partition's offset to %2$s to skip those records, or to %s to"
+                  + " write them all. Or give the table its name back")
+              .formatted(
+                  other.table().name(),
+                  other.place().next(),
+                  table.name(),
+                  Place.HOW_TO_SET,
+                  record.originalKafkaOffset()));
+    }
   }
 
   Table find(String name) {

@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -41,6 +42,26 @@ final class Worker {
   /** The task's consumer, which only the task's thread may use. */
   Optional<Consumer<?, ?>> consumer() {
     return read(Consumer.class, context, "consumer").map(it -> (Consumer<?, ?>) it);
+  }
+
+  /**
+   * Has a consumer that has yet to poll pass over the records of aborted transactions, and tells
+   * whether it will. A connector has no say in its consumer's settings.
+   */
+  boolean readCommitted() {
+    Object settings =
+        read(Object.class, context, "consumer", "delegate", "fetcher", "fetchConfig").orElse(null);
+    if (settings == null) {
+      return false;
+    }
+    try {
+      Field level = settings.getClass().getDeclaredField("isolationLevel");
+      level.setAccessible(true);
+      level.set(settings, IsolationLevel.READ_COMMITTED);
+      return true;
+    } catch (ReflectiveOperationException absent) {
+      return false;
+    }
   }
 
   /** Has Connect go on from these offsets, before it next polls. */

@@ -45,6 +45,8 @@ final class Broker implements AutoCloseable {
             "offsets.topic.num.partitions", "1",
             "group.initial.rebalance.delay.ms", "0",
             "group.min.session.timeout.ms", "1000"));
+    List.of("replication.factor", "min.isr", "num.partitions")
+        .forEach(it -> settings.put("transaction.state.log." + it, "1"));
     new Formatter()
         .setPrintStream(new PrintStream(OutputStream.nullOutputStream()))
         .setNodeId(1)
@@ -59,6 +61,11 @@ final class Broker implements AutoCloseable {
 
   /** Starts a standalone worker as a process, with its settings in the file {@code name}. */
   Process startWorker(Path name, int port, Path... connectors) throws IOException {
+    String sessions = "consumer.session.timeout.ms=3000\nconsumer.heartbeat.interval.ms=300";
+    return startWorker(name, port, sessions, connectors);
+  }
+
+  Process startWorker(Path name, int port, String settings, Path... connectors) throws IOException {
     Files.writeString(
         name,
         """
@@ -68,10 +75,9 @@ final class Broker implements AutoCloseable {
         key.converter=org.apache.kafka.connect.storage.StringConverter
         value.converter=org.apache.kafka.connect.storage.StringConverter
         plugin.discovery=service_load
-        consumer.session.timeout.ms=3000
-        consumer.heartbeat.interval.ms=300
+        %s
         """
-            .formatted(address, port, name));
+            .formatted(address, port, name, settings));
     ProcessBuilder worker = Fixtures.java(ConnectStandalone.class.getName(), name.toString());
     Stream.of(connectors).forEach(it -> worker.command().add(it.toString()));
     return worker.redirectOutput(new File(name + ".log")).start();

@@ -113,6 +113,36 @@ class EarlierReleasesTest extends WithWorker {
     assertThat(ids(name)).isEqualTo("3 4");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void routedTablesThatWereRenamedDoubleNoRows(boolean hasGroup) throws Exception {
+    store("P=3 P/time=T");
+    if (hasGroup) {
+      setGroup(1, "");
+    }
+    lake.renameTable(name, "archive");
+    lake.createTable(name, Fixtures.PAIRS);
+    connect(route(name));
+    for (int tries = 0; tries < 2; tries++) {
+      rest("PUT", "resume", null);
+      assertThat(awaitFailure()).contains("\"archive\"", "to 3 to skip those");
+      stop();
+    }
+    assertThat(ids(name)).isEmpty();
+    setOffset(name, 3L);
+    resume();
+    assertThat(ids(name)).isEqualTo("3 4");
+  }
+
+  @Test
+  void routedTablesThatKeptTheirNamesGoOnAfterCrashes() throws Exception {
+    store("P=3 P/time=T");
+    setGroup(1, "");
+    connect(route(name));
+    drain();
+    assertThat(ids(name)).isEqualTo("3 4");
+  }
+
   @Test
   void changesThatFailBeforeTheGroupNamesTablesDoubleNoRows() throws Exception {
     store("P/was=3 P/was/time=T P/set=0");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.Fixtures;
+import dev.ledgerline.Servers;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -177,6 +178,23 @@ class LostGroupTest extends WithWorker {
     setOffset(name, 2L);
     resume();
     assertThat(List.of(ids("archive"), ids(name))).containsExactly("0", "1 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void tablesThatAreUndroppedKeepTheirPlaces(boolean losesGroup) throws Exception {
+    writeAndStop(Map.of(), 0, 1);
+    lake.dropTable(name);
+    send(2);
+    if (losesGroup) {
+      deleteGroup();
+    }
+    rest("PUT", "resume", null);
+    awaitFailure();
+    stop();
+    Servers.command("undrop", name, "--lake", folder.toString());
+    resume();
+    assertThat(ids(name)).isEqualTo("0 1 2");
   }
 
   @Test

@@ -206,6 +206,42 @@ class RecordsTest extends WithWorker {
     assertThat(Fixtures.rows(table)).containsExactly("P1 7", "P2 8");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\"P1\"", "{\"ID\": \"P1\"}", "[\"P1\"]", "\0\0\0\0\7\4P1"})
+  void tombstonesWithKeysInAnotherFormFailThoughNoRecordHasBothKeys(String key) throws Exception {
+    final Table table = createParcels();
+    connectWithDeadLetters();
+    produce(name, null, null, "{\"id\": \"P1\", \"kg\": 7}");
+    produce(name, null, "P9", null);
+    produce(name, null, key, null);
+    assertThat(awaitFailure()).contains("offset 2 of", "key.converter");
+    assertThat(Fixtures.rows(table)).containsExactly("P1 7");
+  }
+
+  @Test
+  void suchKeysDeleteOnceRowsAreKnownToHaveThem() throws Exception {
+    final Table table = createParcels();
+    connect(Map.of());
+    produce(name, null, "\"P1\"", "{\"kg\": 7}");
+    produce(name, null, "\"P2\"", "{\"kg\": 8}");
+    drain();
+    stop();
+    produce(name, null, "\"P1\"", null);
+    resume();
+    assertThat(Fixtures.rows(table)).containsExactly("\"P2\" 8");
+    stop();
+    // To set the offset has the table forget what it knew of the keys.
+    setOffset(name, 3L);
+    produce(name, null, "\"P2\"", null);
+    connect(
+        Map.of(
+            "transforms", "key",
+            "transforms.key.type", "org.apache.kafka.connect.transforms.HoistField$Key",
+            "transforms.key.field", "id"));
+    resume();
+    assertThat(Fixtures.rows(table)).isEmpty();
+  }
+
   private static String weighed(String id, String kg) {
     return "{'schema': {'type': 'struct', 'fields': [{'field': 'id', 'type': 'string'},"
         + " {'field': 'kg', 'type': 'int64', 'optional': true, 'default': 5}]},"

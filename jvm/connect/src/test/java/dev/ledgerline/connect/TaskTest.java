@@ -573,26 +573,25 @@ class TaskTest {
     task.put(
         List.of(
             record(FIRST, 0, 5, null, Map.of("id", "P1")),
-            record(FIRST, 1, 5, "\"P1\"", null),
-            record(FIRST, 2, 5, "\"P2\"", null),
+            record(FIRST, 1, 5, "parcel-P1", null),
+            record(FIRST, 2, 5, "parcel-P2", null),
             record(FIRST, 3, 5, null, Map.of("id", "P3"))));
     commit(task, FIRST);
-    var differing = List.of(record(FIRST, 4, 5, "\"P4\"", Map.of("id", "P4")));
+    var differing = List.of(record(FIRST, 4, 5, "parcel-P4", Map.of("id", "P4")));
     assertThatThrownBy(() -> task(true).put(differing))
         .hasMessageContainingAll("tombstone at 1", "record at 4", "offset to 1 to go on");
     assertThat(table.offsets("connect/sink")).containsEntry("t-0", 4L);
   }
 
-  /** A known issue: the row should go, or the task fail. */
   @Test
-  void quotedKeysDeleteNothingWhereNoRecordShowsThatKeysDiffer() {
+  void quotedKeysFailTheTaskWhereNoRecordShowsThatKeysDiffer() {
     final Table table = tableWithTextKey();
     LakeSinkTask task = task(true);
     task.put(values(Map.of("id", "P1")));
     commit(task, FIRST);
-    task.put(List.of(record(SECOND, 0, 5, "\"P1\"", null)));
-    commit(task, SECOND);
-    assertThat(Fixtures.rows(table)).as("the known wrong answer").containsExactly("P1");
+    assertThatThrownBy(() -> task.put(List.of(record(SECOND, 0, 5, "\"P1\"", null))))
+        .hasMessageContainingAll("offset 0 of t-1", "key.converter");
+    assertThat(table.offsets("connect/sink")).doesNotContainKey("t-1");
   }
 
   @Test

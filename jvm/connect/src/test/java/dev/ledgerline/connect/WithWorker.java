@@ -42,7 +42,7 @@ abstract class WithWorker {
   static final ObjectMapper JSON = new ObjectMapper();
   private static final HttpClient HTTP = HttpClient.newHttpClient();
   static Admin admin;
-  private static Broker broker;
+  static Broker broker;
   private static Process worker;
   private static int port;
   private static int tests;
@@ -111,6 +111,11 @@ abstract class WithWorker {
   }
 
   static HttpResponse<String> request(String method, String path, Object body) throws Exception {
+    return request(port, method, path, body);
+  }
+
+  static HttpResponse<String> request(int port, String method, String path, Object body)
+      throws Exception {
     String text = body == null ? "" : JSON.writeValueAsString(body);
     var request =
         HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/" + path))
@@ -211,6 +216,14 @@ abstract class WithWorker {
     Map<String, Object> settings =
         Map.of("bootstrap.servers", broker.address, "group.id", group, "enable.auto.commit", false);
     return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
+  }
+
+  KafkaProducer<String, String> transactionalProducer() {
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", broker.address, "transactional.id", name);
+    var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+    producer.initTransactions();
+    return producer;
   }
 
   void produce(String topic, Long time, String key, String value) throws Exception {
