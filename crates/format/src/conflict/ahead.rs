@@ -129,6 +129,12 @@ impl Ahead {
         self.claims.contains(&KeySet::claim(key)) || self.unique.contains(&key)
     }
 
+    /// Whether a change of this key may have it give up some of its work.
+    pub fn has_claimed(&self, key: u128) -> bool {
+        let mut seen = self.made.iter().flat_map(|made| &made.keys);
+        self.minds(key) || seen.any(|it| it.get().is_none_or(|it| it.contains(KeySet::claim(key))))
+    }
+
     /// Whether a pass must read the rows of this change.
     pub fn may_amend_by(&self, change: &Change) -> bool {
         let keys = change.by_key.as_ref().and_then(|it| it.keys.get());

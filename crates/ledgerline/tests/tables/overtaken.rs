@@ -122,6 +122,57 @@ async fn a_fast_clock_does_not_put_a_yield_between_two_writes_of_one_process() {
     }
 }
 
+/// A job that opens `late` only after it has read `read`, and yields to `rival` there. Gives the rows of `late`.
+async fn yield_with_a_late_table(world: &World, rival: impl AsyncFnOnce()) -> Vec<(i64, i64)> {
+    let job = world.lake().transaction_with(Isolation::default(), OnConflict::Yield).unwrap();
+    job.open(&["read", "other"].map(String::from)).await;
+    job.table("read").await.unwrap().update(set("kg", "7"), None).await.unwrap();
+    rival().await;
+    job.table("late").await.unwrap().upsert(rows(&[(1, 7)])).await.unwrap();
+    let result = job.commit().await;
+    assert!(matches!(result, Ok(_) | Err(Error::Conflict { .. })), "{result:?}");
+    latest(&world.lake().table("late").await.unwrap()).await
+}
+
+async fn world_with_a_late_table() -> World {
+    let world = World::new(1);
+    for name in ["read", "late", "other"] {
+        world.table(name, &[&[(1, 10)]]).await;
+    }
+    sleep(CLAIM).await;
+    world
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fast_clock_does_not_put_a_yield_after_a_later_write_to_a_table_that_it_opened_late() {
+    let world = world_with_a_late_table().await;
+    let env = world.env.clone();
+    let env = Env::seeded(2, move || env.now() + Duration::from_millis(1900));
+    let fast = World { bucket: world.bucket.clone(), env }.lake();
+    fast.table("other").await.unwrap().append(rows(&[(5, 0)])).await.unwrap();
+    let stream = async || {
+        let lake = world.lake();
+        for name in ["read", "late"] {
+            lake.table(name).await.unwrap().upsert(rows(&[(1, 0)])).await.unwrap();
+            sleep(CLAIM).await;
+        }
+    };
+    assert_eq!(yield_with_a_late_table(&world, stream).await, [(1, 0)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_yield_does_not_follow_half_of_a_transaction_in_a_table_that_it_opened_late() {
+    let world = world_with_a_late_table().await;
+    let both = async || {
+        let rival = world.lake().transaction(Isolation::default());
+        for name in ["read", "late"] {
+            rival.table(name).await.unwrap().upsert(rows(&[(1, 0)])).await.unwrap();
+        }
+        rival.commit().await.unwrap();
+    };
+    assert_eq!(yield_with_a_late_table(&world, both).await, [(1, 0)]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_yield_is_refused_by_a_condition_that_its_new_rows_meet() {
     for (condition, is_saved) in [("kg = 21", false), ("kg > 50", true)] {

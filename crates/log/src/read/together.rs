@@ -28,6 +28,11 @@ fn just_before(time: Time) -> Time {
     Time(time.0.saturating_sub(1))
 }
 
+/// Of two commits with one date, only those of one transaction are sure to have one verdict too.
+fn order_of(mark: Mark) -> (Time, Position) {
+    (mark.time, mark.lake)
+}
+
 impl Logs {
     /// A cut in which [`Cut::views_together`] can always make these tables fit each other, and
     /// also those that are `likely` to be read.
@@ -63,8 +68,8 @@ impl Cut {
 
     /// Some tables as they were when the last of some others was `read`, or else as this cut began.
     ///
-    /// For one that it does not [cover](Self::covers) only dates can say. That is taken at the time of the
-    /// first commit that any table is sure to lack, and no later than the version given with it.
+    /// For one that it does not [cover](Self::covers) only dates can say. That ends before the first
+    /// commit that any table is sure to lack, and no later than the version given with it.
     /// None if the dates of the tables that it covers allow them no one place.
     pub async fn views_beside(
         &self,
@@ -78,13 +83,11 @@ impl Cut {
         };
         let first_missed = async |marks: &[(TableId, Mark)]| {
             let missed = self.views_together(marks, &[]).await?.missed.into_iter().flatten();
-            Result::<_>::Ok(missed.map(|mark| mark.time).min().unwrap_or(Time::MAX))
+            Result::<_>::Ok(missed.map(order_of).min().unwrap_or((Time::MAX, 0)))
         };
         // A fast clock may have dated what this cut knew of after writes that it has missed.
-        let lacked = first_missed(read).await?;
-        let covers_all = wanted.iter().all(|(table, _)| self.covers(*table));
-        let limit = if covers_all { just_before(lacked) } else { Time::MAX };
-        let known = last_read.max(self.known.min(limit));
+        let first_lacked @ (lacked, _) = first_missed(read).await?;
+        let known = last_read.max(self.known.min(just_before(lacked)));
         let latest = async |(table, version): (TableId, Option<Version>)| {
             let uncut = at(table, last_read).await?;
             let target = match self.covered.get(&table) {
@@ -99,14 +102,21 @@ impl Cut {
         };
         let mut views = try_join_all(wanted.iter().map(|it| latest(*it))).await?;
         let marks = Vec::from_iter(views.iter().map(|view| (view.table, view.mark)));
-        if let Some(held) = marks.iter().map(|it| it.1.time).max().filter(|it| *it > known) {
-            let missed = first_missed(&marks).await?;
-            if covers_all {
-                return Ok((missed > held).then_some(views));
-            }
-            let time = known.max(lacked.min(missed));
-            for view in views.iter_mut().filter(|view| view.mark.time > time) {
-                *view = at(view.table, time).await?;
+        let (covered, late): (Vec<(TableId, Mark)>, Vec<_>) =
+            marks.iter().partition(|it| self.covers(it.0));
+        if let Some(held) = covered.iter().map(|it| it.1.time).max().filter(|it| *it > known)
+            && first_missed(&covered).await?.0 <= held
+        {
+            return Ok(None);
+        }
+        if !late.is_empty() {
+            let end = first_lacked.min(first_missed(&marks).await?);
+            for view in views.iter_mut().filter(|it| !self.covers(it.table)) {
+                for time in [end.0, just_before(end.0)] {
+                    if order_of(view.mark) >= end {
+                        *view = at(view.table, time).await?;
+                    }
+                }
             }
         }
         Ok(Some(views))

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use futures::future::try_join_all;
 use ledgerline_commit::Edit;
 use ledgerline_format::conflict::ahead::{Ahead, Outline};
-use ledgerline_format::{Cause, Change, DataFile, Filter, IdSet, KeySet};
+use ledgerline_format::{Cause, Change, Commit, DataFile, Filter, IdSet, KeySet};
 use ledgerline_log::View;
 
 use super::{Redone, Revised, Trail};
@@ -191,9 +191,19 @@ impl Giving {
 
     pub(super) async fn pass(&mut self) -> Result<u64> {
         let backlog = self.revised.all_missed().await?;
-        for commit in backlog.commits.iter().take_while(|it| it.mark.version <= self.doubtful) {
+        // An upsert that was whole for the columns of its day would have kept its values in newer ones.
+        let had = self.revised.base.definition().next_column;
+        let has_newer_fields =
+            self.revised.draft.effect.grown.iter().any(|it| it.definition.next_column > had);
+        let cannot_yield_to = |commit: &&Commit| {
+            commit.mark.version <= self.doubtful
+                || has_newer_fields && !commit.change.add.is_empty()
+        };
+        for commit in backlog.commits.iter().filter(cannot_yield_to) {
             let keys = commit.change.by_key.as_ref().and_then(|it| it.keys.get());
-            if keys.is_some_and(|keys| keys.as_slice().iter().any(|key| self.ahead.minds(*key))) {
+            if keys
+                .is_some_and(|keys| keys.as_slice().iter().any(|key| self.ahead.has_claimed(*key)))
+            {
                 let table = self.revised.draft.table.name();
                 return Err(Error::conflict(table, commit.mark.version, Reason::SameKey));
             }
