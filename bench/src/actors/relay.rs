@@ -24,7 +24,7 @@ pub async fn serve(process: &Process) -> Result<()> {
     let listen = Listen { listen, ..Listen::loopback() };
     let args = Args { listen, advertise: Some(address.clone()) };
     tokio::select! {
-        served = ledgerline_relay::http::serve(process.plan.objects(process.bucket()?), args, terminated()) => {
+        served = ledgerline_relay::http::serve(process.plan.objects(process.bucket()?), args, Some(ledgerline_data::file_keys), terminated()) => {
             Ok(served?)
         }
         failed = await_blows(process, &address) => failed,

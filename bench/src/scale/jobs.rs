@@ -65,7 +65,13 @@ impl Job {
                 let listen = Listen { listen, ..Listen::loopback() };
                 let args = ledgerline_relay::http::Args { listen, advertise: None };
                 let objects = Objects::new(bucket, Env::system(), Policy::default());
-                return Ok(ledgerline_relay::http::serve(objects, args, terminated()).await?);
+                return Ok(ledgerline_relay::http::serve(
+                    objects,
+                    args,
+                    Some(ledgerline_data::file_keys),
+                    terminated(),
+                )
+                .await?);
             }
             Self::Plan { filter: (column, value), version, as_of } => {
                 let target = version.map(Target::Version).or(as_of.map(Target::AsOf));

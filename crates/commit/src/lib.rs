@@ -45,7 +45,7 @@ mod writer;
 
 pub use barrier::NoBarrier;
 pub use commit::{Edit, MOST_LISTED_BYTES, Saved, explain};
-pub use committer::{Committer, Orders, Setback, Stance, Tactics, write_time};
+pub use committer::{Committer, Orders, ReadKeys, Setback, Stance, Tactics, write_time};
 pub use inspect::Inspection;
 pub use machine::Notice;
 pub use rebase::{Rebase, Retry};

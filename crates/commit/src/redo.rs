@@ -41,7 +41,7 @@ impl Edit {
         let change = Arc::make_mut(change);
         if reach.only.is_some() {
             change.searched = Some(Filter::NONE);
-            (change.guard, basis.read) = (Some(Guard { keys: filter, minds_new_rows: true }), None);
+            (change.guard, basis.read) = (Some(Guard::new(filter)), None);
         } else {
             (change.is_row_by_row, basis.read) = (reach.inserts.is_empty(), Some(filter));
         }

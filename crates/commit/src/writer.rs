@@ -19,7 +19,7 @@ use crate::overdue::Overdue;
 use crate::send::Clients;
 use crate::transaction::{CloseByRecord, Openings, Turns};
 use crate::worker::Workers;
-use crate::{Delivery, Route};
+use crate::{Delivery, ReadKeys, Route};
 
 /// A data file's name has a random *origin* and a number. A table remembers which numbers of an origin
 /// it has committed until that origin falls silent, so a writer takes a new one after this many.
@@ -41,6 +41,8 @@ pub struct Options {
     pub opening: Option<Duration>,
     /// Who history says made this process's own commits.
     pub author: Option<Author>,
+    /// How its committers read the keys of appended rows. Without it, the writers that mind those must.
+    pub read_keys: Option<ReadKeys>,
 }
 
 impl Default for Options {
@@ -51,6 +53,7 @@ impl Default for Options {
             checkpoint_every: 32,
             is_server: false,
             author: None,
+            read_keys: None,
             opening: None,
             pack_bytes,
         }

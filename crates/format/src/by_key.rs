@@ -9,9 +9,7 @@ use bytes::Bytes;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{
-    Attached, Bounds, Filter, KEYS_PER_OBJECT, KeySet, LiveFile, Piece, RowId, Set, Version,
-};
+use crate::{Attached, Bounds, KEYS_PER_OBJECT, KeySet, LiveFile, Piece, RowId, Set, Version};
 
 /// The 128-bit hashes of some keys. Stored ascending and little-endian. Cheap to clone.
 #[derive(Clone, Debug, Default)]
@@ -93,17 +91,6 @@ impl ByKey {
     pub fn new(keys: KeyHashes, revision: u32) -> Self {
         Self { count: keys.as_slice().len() as u64, keys: Attached::Inline(keys), revision }
     }
-}
-
-/// Has a change refused if a commit after its basis changed a key that it claims, by whatever means.
-///
-/// Claims alone tell that only of commits which claim their keys. Appends and overwrites do not.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Guard {
-    /// Every row with one of those keys meets this.
-    pub keys: Filter,
-    /// False if its writer looks at the new rows' keys for itself, before it asks for a verdict.
-    pub minds_new_rows: bool,
 }
 
 /// A committed change by key that is not resolved.

@@ -5,8 +5,8 @@ pub mod ahead;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attached, Basis, Bounds, Change, DataFile, Filter, Guard, IdSet, KeyHashes, KeySet, Operation,
-    Table, Version,
+    Attached, Basis, Bounds, Change, Filter, Guard, IdSet, KeyHashes, KeySet, Operation, Table,
+    Version,
 };
 
 /// Why two commits cannot both succeed.
@@ -128,21 +128,31 @@ fn check_guard(mine: &Change, guard: &Guard, theirs: &Change) -> Result<Option<R
     if theirs.operation.keeps_rows() {
         return Ok(None);
     }
-    let may_hold_one = |file: &DataFile| {
-        let is_claimed = file.amends && (theirs.by_key.is_some() || theirs.claims_taken);
-        !is_claimed && guard.keys.may_match(&file.bounds)
-    };
     Ok(if theirs.replaces.as_ref().is_some_and(|range| range.may_overlap(&guard.keys)) {
         Some(Reason::Replaced)
     } else if takes_unclaimed(theirs) && guard.keys.may_overlap(&Filter::within(&theirs.taken)) {
         Some(Reason::SameKey)
-    } else if !guard.minds_new_rows || !theirs.add.iter().any(may_hold_one) {
+    } else if guard.doubts(theirs).next().is_none() {
         None
     } else if let Some(appended) = &theirs.appended {
         overlap(claims(mine), Some(Ok(appended)), KeySet::is_disjoint)?.then_some(Reason::SameKey)
     } else {
-        Some(Reason::NewRows)
+        check_files_read(mine, guard, theirs)?
     })
+}
+
+fn check_files_read(
+    mine: &Change,
+    guard: &Guard,
+    theirs: &Change,
+) -> Result<Option<Reason>, Unfetched> {
+    for file in guard.doubts(theirs) {
+        let Some(keys) = guard.keys_in(file) else { return Ok(Some(Reason::NewRows)) };
+        if overlap(claims(mine), Some(Ok(keys)), KeySet::is_disjoint)? {
+            return Ok(Some(Reason::SameKey));
+        }
+    }
+    Ok(None)
 }
 
 /// The new rows that can refuse a change, even if a blind one adds them.

@@ -25,6 +25,7 @@ mod definition;
 mod digest;
 mod error;
 pub mod feature;
+mod guard;
 mod ids;
 mod inbox;
 mod inflation;
@@ -61,7 +62,7 @@ mod write_set;
 
 pub use admit::{Admission, CLOCK_LEAD, ORDER_LEAD, admit, check_write};
 pub use bounds::{Bounds, ColumnBounds, Filter, Value};
-pub use by_key::{ByKey, Guard, KeyHashes, Unresolved, UnresolvedPiece, backlog_weight};
+pub use by_key::{ByKey, KeyHashes, Unresolved, UnresolvedPiece, backlog_weight};
 pub use carry::{Content, PACK_LEAD, Place, Within, by_request};
 pub use catalog::{
     Catalog, GENERATION, NamedPin, NamespaceEdit, Naming, Proposal, Ruling, Verdict,
@@ -79,6 +80,7 @@ pub use definition::{
 pub use digest::Digest;
 pub use error::{CommitId, CommitKind, Error, Result};
 pub use feature::Features;
+pub use guard::Guard;
 pub use ids::{
     ClientId, ColumnId, FileId, FileName, LogId, Position, RequestId, RowId, TableId, Time, TxnId,
     Version,

@@ -228,8 +228,13 @@ impl Lake {
         let outside = Outside::new(options.allow_imports, options.storage_options, surroundings);
         let indexes = Indexes::new(objects.clone(), options.index_sizes);
         let router = Router::new(objects.clone(), via, network);
-        let options =
-            ledgerline_commit::Options { timeout, checkpoint_every, author, ..Default::default() };
+        let options = ledgerline_commit::Options {
+            timeout,
+            checkpoint_every,
+            author,
+            read_keys: Some(ledgerline_data::file_keys),
+            ..Default::default()
+        };
         let logs = Logs::with_observed(objects, manifest_shape, observed);
         let writer = Writer::new(logs, router.clone(), options);
         let (habits, recent, handle) = Default::default();

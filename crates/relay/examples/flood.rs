@@ -83,7 +83,7 @@ async fn main() {
     let memory = Arc::new(Memory::new(Env::system()));
     let bucket = Faulty::new(memory.clone(), Env::system(), Faults::default());
     let args = Args { listen: Listen::loopback(), advertise: None };
-    tokio::spawn(serve(objects(bucket.clone()), args, pending()));
+    tokio::spawn(serve(objects(bucket.clone()), args, None, pending()));
     sleep(Duration::from_millis(500)).await;
     let relay = roster(&objects(memory.clone())).await.unwrap().remove(0);
 

@@ -227,7 +227,7 @@ async fn what_is_overheard_commits_nothing_new() {
 async fn a_relay_does_not_take_the_address_of_one_that_lives() {
     let first = start().await;
     let args = Args { listen: Listen::loopback(), advertise: Some(first.member.address.clone()) };
-    let second = serve(objects(first.memory.clone()), args, std::future::pending());
+    let second = serve(objects(first.memory.clone()), args, None, std::future::pending());
     let ended = tokio::time::timeout(Duration::from_secs(20), second).await.unwrap();
     assert!(matches!(ended, Err(Error::AlreadyExists(_))), "{ended:?}");
     assert_eq!(roster(&objects(first.memory.clone())).await.unwrap(), [first.member]);

@@ -150,7 +150,7 @@ impl Keys {
                 let taken = of_key(saw).map(|(_, row)| row).collect();
                 let mut draft = self.draft(versions, Job::Upsert);
                 let minds_new_rows = self.rules.has(Rule::SinceMindsNewRows);
-                draft.change.guard = Some(Guard { keys: Filter::ALL, minds_new_rows });
+                draft.change.guard = Some(Guard { minds_new_rows, ..Guard::new(Filter::ALL) });
                 Draft { basis: Some(saw), taken, ..draft }
             }
             Job::Update(saw) => {

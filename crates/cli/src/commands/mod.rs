@@ -160,8 +160,13 @@ impl Command {
             Self::Verify { table } => upkeep::verify(context, table).await,
             Self::Relay(args) => {
                 let objects = context.lake()?.logs().objects().clone();
-                Ok(ledgerline_relay::http::serve(objects, args, ledgerline_serve::terminated())
-                    .await?)
+                Ok(ledgerline_relay::http::serve(
+                    objects,
+                    args,
+                    Some(ledgerline_data::file_keys),
+                    ledgerline_serve::terminated(),
+                )
+                .await?)
             }
             Self::Iceberg(args) => servers::catalog(context, args).await,
             Self::Console(args) => servers::console(context, args).await,

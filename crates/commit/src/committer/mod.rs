@@ -6,6 +6,7 @@
 mod claim;
 mod copies;
 mod locks;
+mod new_keys;
 mod packer;
 mod receipts;
 mod tactics;
@@ -23,7 +24,8 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_bucket::Claim;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Answer, Error, FileName, LogId, PACK_LEAD, Request, Result, Segment, State, Verdict, codec,
+    Answer, DataFile, Error, FileName, KeySet, LogId, PACK_LEAD, Request, Result, Segment, State,
+    Verdict, codec,
 };
 use ledgerline_log::{Floors, Head, Log};
 use tokio::time::timeout;
@@ -31,6 +33,8 @@ use tokio::time::timeout;
 use self::claim::{Tip, claim, recheck_meanwhile};
 pub(crate) use self::copies::Output;
 use self::locks::Locks;
+use self::new_keys::NewKeys;
+pub use self::new_keys::ReadKeys;
 use self::packer::Packer;
 use self::receipts::Receipts;
 use self::tactics::Move;
@@ -57,6 +61,7 @@ pub struct Committer {
     throttles: Throttles,
     upkeep: Upkeep,
     packer: Packer,
+    new_keys: NewKeys,
     waiters: BTreeMap<Number, Arc<Waiter>>,
     next_number: Number,
     /// The steps since it last looked for waiters that have left.
@@ -76,6 +81,7 @@ enum Done {
     Put(Box<Segment>, Result<Claim>),
     Floors(u64, Result<Floors>),
     Fetch(Number, Result<()>),
+    Keys(u32, Vec<DataFile>, Option<Vec<KeySet>>),
     Pack(FileName, Vec<(Number, u64)>, Result<()>),
     Lookup(Result<Vec<Verdict>>),
     Abort(Option<Verdict>),
@@ -112,6 +118,7 @@ impl Committer {
             throttles: Throttles::default(),
             upkeep: Upkeep::default(),
             packer: Packer::new(writer.options().pack_bytes),
+            new_keys: NewKeys::default(),
             waiters: BTreeMap::new(),
             next_number: 0,
             steps: 0,
@@ -228,10 +235,12 @@ impl Committer {
         if self.steps > 0 {
             self.forget_abandoned();
         }
+        self.read_new_keys();
         let Some(tip) = self.machine.tip() else { return };
         let (objects, notice) = (self.writer.objects(), notice(&tip.state));
-        let ready =
-            crate::worker::in_order::ready(self.waiters.iter(), |it| !self.unready.contains(it));
+        let ready = crate::worker::in_order::ready(self.waiters.iter(), |it| {
+            !self.unready.contains(it) && !self.new_keys.holds(**it)
+        });
         let order = self.tactics.order(ready.map(|(number, waiter)| (*number, waiter.part())));
         let (time, latest) = objects.now_and_latest();
         let request = |it| Some(&*self.waiters.get(&it)?.request);
@@ -249,6 +258,33 @@ impl Committer {
         }));
         if !self.machine.is_moving() {
             self.tactics.had_nothing_to_write();
+        }
+    }
+
+    /// Gives guarded writes the keys of the new rows ahead of them, or holds them back and reads those.
+    fn read_new_keys(&mut self) {
+        let (Some(read), LogId::Table(table), Some(tip)) =
+            (self.writer.options().read_keys, self.log.id(), self.machine.tip())
+        else {
+            return;
+        };
+        let Some(definition) = tip.state.table.definition.clone() else { return };
+        let chores = self.new_keys.plan(tip, self.waiters.iter().map(|(n, it)| (*n, &*it.request)));
+        for (number, request) in chores.informed {
+            self.machine.handle(Event::Submitted(number, request));
+        }
+        // Those that are still in memory must not wait for the bucket.
+        let (enclosed, stored): (Vec<_>, _) =
+            chores.to_read.into_iter().partition(|file| file.enclosed().is_some());
+        for files in [enclosed, stored].into_iter().filter(|it| !it.is_empty()) {
+            let (objects, revision) = (self.writer.objects().clone(), definition.revision);
+            let keys = timeout(
+                new_keys::PATIENCE,
+                read(objects, table, definition.clone(), files.clone()),
+            );
+            self.start(
+                async move { Done::Keys(revision, files, keys.await.ok().and_then(Result::ok)) },
+            );
         }
     }
 
@@ -417,6 +453,10 @@ impl Committer {
                 if let (Some(waiter), Err(error)) = (self.waiters.get(&number), result) {
                     waiter.finish(Err(error));
                 }
+            }
+            Done::Keys(revision, files, keys) => {
+                self.new_keys.was_read(revision, &files, keys);
+                self.tactics.try_again();
             }
             Done::Pack(pack, offsets, result) => self.packed(pack, offsets, result),
             Done::Lookup(verdicts) => {

@@ -93,7 +93,7 @@ impl Draft {
         if !bounds.is_empty() {
             filters.push(Filter::within(&Bounds::at_most(MOST_BOUNDS, &bounds)));
         }
-        (!filters.is_empty()).then_some(Guard { keys: Filter::Or(filters), minds_new_rows: true })
+        (!filters.is_empty()).then(|| Guard::new(Filter::Or(filters)))
     }
 
     /// Fails if a commit so far has added a row with one of its keys, or notes that none has.

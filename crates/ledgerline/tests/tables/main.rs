@@ -14,6 +14,7 @@ mod crowds;
 mod deaths;
 mod distributed;
 mod erasure;
+mod far_client;
 mod forgotten;
 mod import;
 mod index;

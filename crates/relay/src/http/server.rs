@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use ledgerline_bucket::Objects;
-use ledgerline_commit::Options;
+use ledgerline_commit::{Options, ReadKeys};
 use ledgerline_format::{Error, Result};
 use ledgerline_health::{Problem, Reporter};
 use ledgerline_log::Logs;
@@ -44,7 +44,12 @@ pub struct Args {
 }
 
 /// Runs a relay until `stop` is done, then leaves the roster and finishes what it has begun.
-pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>) -> Result<()> {
+pub async fn serve(
+    objects: Objects,
+    args: Args,
+    read_keys: Option<ReadKeys>,
+    stop: impl Future<Output = ()>,
+) -> Result<()> {
     ledgerline_serve::make_room_for_connections();
     ledgerline_serve::prefer_huge_pages();
     let server = args.listen.bind(true).await?;
@@ -53,7 +58,12 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
     let (address, identity) = (address.trim_end_matches('/').to_owned(), Identity::generate());
     let me = Member { address, public_key: identity.public_key() };
     let logs = Logs::new(objects.clone(), Shape::USUAL);
-    let relay = Relay::new(logs, Options::default(), Http::new(objects.clone()), me);
+    let relay = Relay::new(
+        logs,
+        Options { read_keys, ..Options::default() },
+        Http::new(objects.clone()),
+        me,
+    );
     let (metrics, mut registry) = Metrics::new(&relay);
     let service = Service::new(relay, identity, metrics);
     let watched = service.clone();

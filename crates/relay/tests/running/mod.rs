@@ -50,7 +50,7 @@ pub async fn start_with(memory: Arc<Memory>, args: Args) -> Running {
     let bucket = Faulty::new(memory.clone(), Env::system(), Faults::default());
     let (stop, stopping) = oneshot::channel();
     let stopped =
-        tokio::spawn(serve(objects(bucket.clone()), args, async { drop(stopping.await) }));
+        tokio::spawn(serve(objects(bucket.clone()), args, None, async { drop(stopping.await) }));
     loop {
         if let Some(member) = listed().await.into_iter().find(|it| !before.contains(it)) {
             return Running { memory, bucket, member, stop, stopped };

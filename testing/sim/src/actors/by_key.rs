@@ -29,7 +29,7 @@ impl Client {
         draft.change.by_key = Some(ByKey { keys: attached, ..ByKey::new(keys, revision) });
         draft.change.taken.push(rows::bounds(named.iter()));
         let near = Filter::within(&draft.change.taken);
-        draft.change.guard = draft.intent.basis.map(|_| Guard { keys: near, minds_new_rows: true });
+        draft.change.guard = draft.intent.basis.map(|_| Guard::new(near));
         draft.intent.keys = named.iter().map(|row| row.key).collect();
         draft.intent.is_by_key = true;
         self.insert(&mut draft, named.into_iter().filter(|_| dice.chance(0.7)).collect()).await?;
