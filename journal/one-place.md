@@ -54,7 +54,12 @@ Beside such a stream, 115 readers that had opened or used their tables were all 
 **A fast clock misplaced a yield.** A table that the job had not read was placed at the newest date that the job knew of, in any table. So a date 1.9 s ahead put a stream's next writes before the job there, and after it in the table that it had read.
 Such a table now stops before the first commit that the job missed in what it read, but never before the version that the first look showed. If that leaves two such tables with no one place, the job is refused.
 
-**Open.** A job that writes to a table which it opened late is still placed by the newest date that it knew of. Limiting that date too refused a job whose tables' dates were tied, so it was taken back.
+**A table that was opened late** was still placed by the newest date that the job knew of, since limiting that date had refused a job whose tables' dates were tied.
+It now ends before the first commit that the job lacks anywhere, and ties are broken by the verdict's position. That showed a second fault, which needed no wrong clock: the place took in a commit with that very date, so a job could be ahead of a transaction in one table and follow it in another.
+To be placed too early costs only a refusal, since a job gives up no key to a commit from before its first write there.
+
+**A job that added a column** gave up whole keys to an upsert that was whole only for the old columns. In either order that upsert would have kept the new column's values, and they were lost.
+A race against a serial twin of the lake found it. Such a job now yields only to deletes in that table.
 
 ## Where it meets other features
 
