@@ -24,7 +24,9 @@ def test_an_upsert_that_never_knew_a_column_does_not_erase_it(
     table.upsert(rows(1, depot="rome"))
     with contextlib.suppress(ll.ConflictError):
         job.commit()
-    found = sorted((it["id"], it["depot"], it.get("score")) for it in table.scan().to_arrow().to_pylist())
+    found = sorted(
+        (it["id"], it["depot"], it.get("score")) for it in table.scan().to_arrow().to_pylist()
+    )
     # In either order, the stream's upsert leaves `score` out, and so the row has it.
     saved, refused = [(1, "rome", 7), (2, "oslo", 8)], [(1, "rome", None), (2, "oslo", None)]
     assert found == (saved if job.commits else refused)
