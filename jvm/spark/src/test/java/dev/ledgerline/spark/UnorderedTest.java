@@ -158,6 +158,25 @@ class UnorderedTest extends WithSpark {
     assertThat(Fixtures.rows(target)).containsExactly("1 3", "2 4", "3 30");
   }
 
+  @Test
+  void soItDoesAmongPartitionedParquetFiles() throws Exception {
+    Table target = table("b", Fixtures.KEYED);
+    String files = folder.resolve("files").toString();
+    for (long kg : new long[] {5, 9, 7}) {
+      spark
+          .range(kg % 3 * 100 + 1)
+          .selectExpr("named_struct('id', id, 'x', 0) AS box", kg + "L AS kg")
+          .coalesce(1)
+          .write()
+          .mode("append")
+          .partitionBy("kg")
+          .parquet(files);
+    }
+    var rows = spark.readStream().schema("box STRUCT<id: LONG, x: INT>, kg LONG").parquet(files);
+    drain(rows.selectExpr("box.id", "kg").where("id IN (0, 200)"), "append", "live");
+    assertThat(Fixtures.rows(target)).containsExactly("0 7", "200 5");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void rowsKeepTheNamesOfTheirFiles(boolean observes) throws Exception {
