@@ -8,7 +8,9 @@ use std::slice::from_ref;
 use arrow::datatypes::{DataType, Field as ArrowField, Fields};
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
-use ledgerline_format::{ColumnId, DataFile, Definition, Field, LiveFile, Result, Type, Value};
+use ledgerline_format::{
+    ColumnId, DataFile, Definition, Field, LiveFile, Location, Result, Type, Value,
+};
 use parquet::basic::{ConvertedType, Encoding, LogicalType, Repetition, Type as Physical};
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::schema::types::Type as Node;
@@ -24,7 +26,7 @@ use crate::uuid_order::would_mislead;
 use crate::uuids::is_uuid;
 use crate::work::compute;
 use crate::write::{GROUP_BYTES, weight};
-use crate::{Reader, Shape, WriteOptions};
+use crate::{Batches, Reader, Shape, WriteOptions};
 
 /// What a file's footer tells of how engines would read it.
 #[derive(Clone, Copy, Debug)]
@@ -221,14 +223,17 @@ fn has_odd_note(kind: &DataType) -> bool {
     }
 }
 
-/// All of a file's rows, dead ones too and each at its position, as this shape's writer stores them.
-/// Only names that are alike are others, as engines go by ids.
-pub async fn portable_copy(shape: &Shape, live: LiveFile, source: Source) -> Result<Bytes> {
+/// What `read` gives, as one file in the form that this shape's writer stores. Only names that are
+/// alike are others, as engines go by ids.
+pub async fn portable_copy(
+    shape: &Shape,
+    location: Location,
+    read: impl FnOnce(Reader) -> Batches,
+) -> Result<Bytes> {
     let shape = &Shape::new(named_apart(shape.definition()).into());
     let encoder = Encoder::new(shape.clone(), WriteOptions::of(shape.definition())?)?;
-    let (encoder, location) = (std::sync::Arc::new(encoder), live.file.location.clone());
-    let reader = Reader::new(shape, &shape.names(), None)?.one_of(usize::MAX);
-    let mut batches = reader.read(stream::iter([Ok((live, source))]));
+    let encoder = std::sync::Arc::new(encoder);
+    let mut batches = read(Reader::new(shape, &shape.names(), None)?.one_of(usize::MAX));
     let (mut groups, mut waiting, mut bytes) = (Vec::new(), Vec::new(), 0);
     loop {
         let batch = batches.try_next().await?;

@@ -2,7 +2,9 @@
 
 use axum::extract::Request;
 use axum::http::{HeaderMap, HeaderValue, header};
-use ledgerline::{Time, Version};
+use itertools::Itertools;
+use ledgerline::{TableId, Time, Version};
+use ledgerline_format::Position;
 use ledgerline_serve::bearer;
 
 use crate::settings::{caches_nothing, runs_trinos_java};
@@ -19,11 +21,9 @@ const HANDLE_HEADER: &str = "x-ledgerline-handle";
 /// The same two for the token of a query.
 const QUERY: &str = ";ledgerline-query=";
 const QUERY_HEADER: &str = "x-ledgerline-query";
-/// This ends the name of a handle that was held back.
-const HELD_BACK: &str = "-held-back";
 
 /// Each of these is shown a little more than a table's plain metadata.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Library {
     /// Iceberg's own, which Spark and Trino use.
     Java,
@@ -67,7 +67,7 @@ pub struct Client {
     pub reports: bool,
     pub is_trino: bool,
     /// The query that sent this request, if its token says.
-    pub query: Option<u64>,
+    pub query: Option<Query>,
     /// The one that sent this request, if its token says.
     pub handle: Option<Handle>,
 }
@@ -77,8 +77,25 @@ pub struct Client {
 pub struct Handle {
     pub id: u64,
     pub opened: Version,
-    /// Whether the table had a later version, which it was [not shown](crate::whole).
-    pub is_held_back: bool,
+    pub table: TableId,
+}
+
+/// A statement of Trino's. Its token tells all that the catalog [needs to know](crate::whole) of it.
+#[derive(Clone, Copy, Debug)]
+pub struct Query {
+    pub id: u64,
+    pub began: Time,
+    /// How far the lake log had got by then.
+    pub position: Position,
+}
+
+/// Whether a client follows a table's history, or checks its rewrites by that.
+pub fn needs_history(library: Library, client: Option<Client>) -> bool {
+    match library {
+        Library::Java => client.is_none_or(|client| client.query.is_none()),
+        Library::PyIceberg => true,
+        Library::DuckDb | Library::ClickHouse | Library::Other => false,
+    }
 }
 
 impl Client {
@@ -96,9 +113,15 @@ impl Client {
             caches_nothing: caches_nothing(headers),
             reports: headers.contains_key(REPORTS_HEADER),
             is_trino: runs_trinos_java(headers) && !caches_nothing(headers),
-            query: text(headers, QUERY_HEADER).and_then(|id| id.parse().ok()),
+            query: Query::of(headers),
             handle: Handle::of(headers),
         })
+    }
+
+    /// Its handle, if that is shown one version for as long as it lasts. A named query then finds
+    /// nothing to check its commit by, and the log alone judges that.
+    pub fn frozen(self) -> Option<Handle> {
+        self.query.and(self.handle)
     }
 
     /// The settings that have a new client send its id, and the time of that, with each request.
@@ -111,10 +134,6 @@ impl Client {
             (Library::of(headers) == Library::Java).then(|| (REPORTS_HEADER, true.to_string())),
         );
         sent.into_iter().map(|(name, value)| (format!("header.{name}"), value)).collect()
-    }
-
-    pub fn token_of_query(headers: &HeaderMap, query: u64) -> Option<String> {
-        Some(format!("{}{QUERY}{query}", bearer(headers)?))
     }
 
     /// Moves the names of a handle and a query from a request's token to its headers.
@@ -136,12 +155,23 @@ impl Client {
     }
 }
 
+impl Query {
+    fn of(headers: &HeaderMap) -> Option<Self> {
+        let (id, began, position) = three_numbers(text(headers, QUERY_HEADER)?)?;
+        Some(Self { id, began: Time(began.cast_signed()), position })
+    }
+
+    /// The token of the request that names it, with that name added.
+    pub fn token(self, headers: &HeaderMap) -> Option<String> {
+        let Self { id, began, position } = self;
+        Some(format!("{}{QUERY}{id}-{}-{position}", bearer(headers)?, began.0.cast_unsigned()))
+    }
+}
+
 impl Handle {
     fn of(headers: &HeaderMap) -> Option<Self> {
-        let name = text(headers, HANDLE_HEADER)?;
-        let (id, opened) = name.trim_end_matches(HELD_BACK).split_once('-')?;
-        let is_held_back = name.ends_with(HELD_BACK);
-        Some(Self { id: id.parse().ok()?, opened: opened.parse().ok()?, is_held_back })
+        let (id, opened, table) = three_numbers(text(headers, HANDLE_HEADER)?)?;
+        Some(Self { id, opened, table: TableId(table) })
     }
 
     /// The token of the request that opens it, with its name added, for all its later requests.
@@ -151,9 +181,14 @@ impl Handle {
     pub fn token(self, headers: &HeaderMap) -> Option<String> {
         let query =
             text(headers, QUERY_HEADER).map(|id| format!("{QUERY}{id}")).unwrap_or_default();
-        let mark = if self.is_held_back { HELD_BACK } else { "" };
-        Some(format!("{}{query}{HANDLE}{}-{}{mark}", bearer(headers)?, self.id, self.opened))
+        let Self { id, opened, table } = self;
+        Some(format!("{}{query}{HANDLE}{id}-{opened}-{}", bearer(headers)?, table.0))
     }
+}
+
+fn three_numbers(name: &str) -> Option<(u64, u64, u64)> {
+    let (first, second, third) = name.split('-').map(|it| it.parse().ok()).collect_tuple()?;
+    Some((first?, second?, third?))
 }
 
 fn split_off(headers: &mut HeaderMap, mark: &str, to: &'static str) -> Option<()> {

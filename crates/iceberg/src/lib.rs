@@ -14,6 +14,8 @@
 
 mod access;
 mod client;
+#[cfg(test)]
+mod costs;
 mod duckdb;
 mod edits;
 mod failure;
@@ -73,7 +75,7 @@ type Turn = Arc<tokio::sync::Mutex<loads::Loads>>;
 /// What the handlers share.
 struct Catalog {
     lake: Lake,
-    mirrors: Mirrors,
+    mirrors: Arc<Mirrors>,
     noting: Mutex<LruCache<(u64, TableId), Turn>>,
     sessions: Mutex<LruCache<u64, Arc<session::Remembered>>>,
     /// Reports that were sent before this may have found no server.
@@ -89,7 +91,7 @@ impl Catalog {
     fn new(lake: Lake) -> Self {
         Self {
             lake,
-            mirrors: Mirrors::new(),
+            mirrors: Mirrors::new().into(),
             noting: Mutex::new(LruCache::new(CLIENTS_AT_ONCE)),
             sessions: Mutex::new(LruCache::new(CLIENTS_AT_ONCE)),
             started: tokio::time::Instant::now(),

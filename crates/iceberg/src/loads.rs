@@ -95,7 +95,7 @@ impl Catalog {
         let folder = answer["metadata"]["properties"][DATA_PATH].as_str().unwrap_or_default();
         let folder = format!("{}/", folder.strip_prefix(self.lake.uri()).unwrap_or_default());
         let (Some(client), Some(table), Some(load)) =
-            (client, layout::table_of(&folder), Load::of(&folder))
+            (client.filter(|it| it.query.is_none()), layout::table_of(&folder), Load::of(&folder))
         else {
             return Ok(());
         };

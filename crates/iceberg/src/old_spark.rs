@@ -11,9 +11,13 @@ use crate::client::text;
 
 /// Has such a client read such a table row by row.
 pub fn steer(response: &mut Value, headers: &HeaderMap, table: &Definition) {
-    if release(headers).is_some_and(|it| it < (1, 10)) && has_delta_key(table) {
+    if is_old(headers) && has_delta_key(table) {
         response["metadata"]["properties"]["read.parquet.vectorization.enabled"] = "false".into();
     }
+}
+
+pub fn is_old(headers: &HeaderMap) -> bool {
+    release(headers).is_some_and(|it| it < (1, 10))
 }
 
 fn has_delta_key(table: &Definition) -> bool {

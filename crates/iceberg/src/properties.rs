@@ -21,6 +21,7 @@ pub const BLIND_APPENDS: &str = "ledgerline.blind-appends";
 pub const DATA_PATH: &str = "write.data.path";
 pub const METADATA_PATH: &str = "write.metadata.path";
 pub const INCREMENTAL_COMMITS: &str = "ledgerline.incremental-commits";
+pub const RETRIES: &str = "commit.retry.num-retries";
 pub const FORMAT_VERSION: &str = "format-version";
 const NAME_MAPPING: &str = "schema.name-mapping.default";
 

@@ -6,13 +6,12 @@ use std::time::{Duration, Instant};
 
 use axum::extract::rejection::JsonRejection;
 use axum::extract::{DefaultBodyLimit, MatchedPath, Path, Query, Request, State};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use futures::TryFutureExt;
-use ledgerline::{Error, Version};
+use ledgerline::Error;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
@@ -28,7 +27,6 @@ use crate::mirror::metadata::any_location;
 use crate::names::{NOW, Namespace, SEPARATOR, TableName};
 use crate::old_spark::steer;
 use crate::properties::Properties;
-use crate::session::Event;
 use crate::write::protocol::{CommitTable, CreateTable, Identifier};
 use crate::{Catalog, settings};
 
@@ -232,9 +230,10 @@ async fn load_table(
     Path(path): TablePath,
     Query(options): Query<LoadOptions>,
     headers: HeaderMap,
-) -> Result<Json<Value>> {
+) -> Result<impl IntoResponse> {
     let name = TableName::parse(&path.0, &path.1)?;
-    Ok(Json(catalog.load(name, options.snapshots.is_some(), &headers).await?))
+    let answer = catalog.load(name, options.snapshots.is_some(), &headers).await?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], answer))
 }
 
 #[derive(Deserialize)]
@@ -252,14 +251,8 @@ async fn report(
 ) -> Result<StatusCode> {
     let TableName { name, when } = TableName::parse(&path.0, &path.1)?;
     if let Some(client) = Client::of(&headers).filter(|it| it.reports && when == NOW) {
-        let event = catalog.lake.table(&name).map_ok(|table| Event::Reported {
-            table: table.id(),
-            // Spark opens a table through several handles, and scans through one.
-            handle: client.handle.filter(|_| client.is_trino).map(|it| it.id),
-            version: client.handle.map_or(Version::MAX, |it| it.opened),
-            is_scan: !body.is_ok_and(|report| report.report_type == "commit-report"),
-        });
-        catalog.note_report(client.query.unwrap_or(client.id), event).await?;
+        let is_scan = !body.is_ok_and(|report| report.report_type == "commit-report");
+        catalog.note_report(client, &name, is_scan).await?;
     }
     Ok(StatusCode::NO_CONTENT)
 }
@@ -271,12 +264,13 @@ async fn name_query(
     headers: HeaderMap,
     form: String,
 ) -> Result<Json<Value>> {
-    let token = Client::token_of_query(&headers, catalog.lake.logs().objects().env().random());
+    let refusal = || unsupported("give the catalog's token as a token, and no credential");
     // Any other client would keep its token, and so be shown nothing new.
     let is_of_a_user = form.split('&').any(|field| field == USERS_TOKEN);
-    let token = token.filter(|_| is_of_a_user && settings::runs_trinos_java(&headers));
-    let token = token
-        .ok_or_else(|| unsupported("give the catalog's token as a token, and no credential"))?;
+    if !is_of_a_user || !settings::runs_trinos_java(&headers) {
+        return Err(refusal());
+    }
+    let token = catalog.begin_query().await?.token(&headers).ok_or_else(refusal)?;
     let kind = "urn:ietf:params:oauth:token-type:access_token";
     Ok(Json(json!({"access_token": token, "token_type": "bearer", "issued_token_type": kind})))
 }
@@ -310,9 +304,9 @@ async fn create_table(
              the lake with STAGE_CREATE_TABLES false",
         ));
     }
-    let answer = catalog.create(&name, request, library).await;
-    let mut answer = answer.map_err(|failure| failure.about(&name))?;
-    catalog.open_handle(&headers, &mut answer, 0, false);
+    let created = catalog.create(&name, request, (library, Client::of(&headers))).await;
+    let (table, mut answer) = created.map_err(|failure| failure.about(&name))?;
+    catalog.open_handle(&headers, &mut answer, table, 0);
     after_write(&catalog, &headers, answer).await
 }
 

@@ -1,20 +1,23 @@
 //! The tables that a client has lately opened by their plain names, in order.
 //!
-//! Few requests name their query, so this is what ties a query's tables together. A query that is
-//! named has a session of its own. The notes belong to no table, so the catalog deletes old ones itself.
+//! Few requests name their query, so this is what ties a query's tables together. Of a query that is
+//! named, only its scans of tables with no key are noted. The notes belong to no table, so the catalog
+//! deletes old ones itself.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::Bytes;
 use ledgerline::{Result, TableId, TableView, Time, Version};
-use ledgerline_bucket::Objects;
+use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::{LogId, codec, layout};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::Catalog;
+use crate::client::{Client, Handle, Query};
 use crate::edits::{self, Note};
 
 const OPENINGS_NOTED: usize = 256;
@@ -82,10 +85,9 @@ impl Opening {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Event {
     Opened(Opening),
-    /// A scan or a commit was made through a handle, or through any that had a version or an older.
+    /// A scan or a commit was made through some handle that had a version or an older.
     Reported {
         table: TableId,
-        handle: Option<u64>,
         version: Version,
         is_scan: bool,
     },
@@ -125,12 +127,8 @@ impl Session {
                     self.openings.pop_front();
                 }
             }
-            Event::Reported { table, handle, version, is_scan } => {
-                let is_meant = |it: &&mut Opening| {
-                    it.table == table
-                        && it.version <= version
-                        && handle.is_none_or(|id| id == it.handle)
-                };
+            Event::Reported { table, version, is_scan } => {
+                let is_meant = |it: &&mut Opening| it.table == table && it.version <= version;
                 for it in self.openings.iter_mut().filter(is_meant) {
                     it.is_pending = false;
                     it.scanned_after = it.scanned_after.max(is_scan.then_some(self.count));
@@ -169,37 +167,66 @@ impl Catalog {
             edits::edit(objects, folder, client, &mut *note, apply).await?;
             remembered.waiting.lock().drain(..events.len());
         }
+        self.sweep_notes();
+        Ok(note.clone())
+    }
+
+    fn sweep_notes(&self) {
+        let objects = self.lake.logs().objects();
         let day = layout::cache_day(objects.now());
         if self.swept_on.fetch_max(day, Relaxed) < day {
             // A failure only leaves litter until tomorrow.
             tokio::spawn(delete_before(objects.clone(), day.saturating_sub(1)));
         }
-        Ok(note.clone())
     }
 
     /// Records a report of a client's, which neither waits for the answer nor sends it again.
-    pub async fn note_report(
-        &self,
-        client: u64,
-        report: impl Future<Output = Result<Event>>,
-    ) -> Result<()> {
-        let remembered = self.remembered(client);
+    pub async fn note_report(&self, client: Client, name: &str, is_scan: bool) -> Result<()> {
+        let remembered = self.remembered(client.query.map_or(client.id, |query| query.id));
         let _noting = remembered.reporting.read().await;
-        let noted = async { self.record(client, report.await?).await }.await;
-        noted.map(drop).inspect_err(|_| *remembered.lost_report.lock() = Some(Instant::now()))
+        let note = async {
+            let table = async || Result::<_>::Ok(self.lake.table(name).await?.id());
+            match (client.query, client.handle) {
+                (Some(_), _) if !is_scan => Ok(()),
+                (Some(query), Some(handle)) => self.note_scan(query, handle.table).await,
+                (Some(query), None) => self.note_scan(query, table().await?).await,
+                // Spark opens a table through several handles, and scans through one.
+                (None, handle) => {
+                    let version = handle.map_or(Version::MAX, |it| it.opened);
+                    let event = Event::Reported { table: table().await?, version, is_scan };
+                    self.record(client.id, event).await.map(drop)
+                }
+            }
+        };
+        note.await.inspect_err(|_| *remembered.lost_report.lock() = Some(Instant::now()))
+    }
+
+    /// A write to a table with a key claims its keys, whatever it has read.
+    async fn note_scan(&self, query: Query, table: TableId) -> Result<()> {
+        if !self.lake.writer().definition(table).await?.key.is_empty() {
+            return Ok(());
+        }
+        self.sweep_notes();
+        self.lake.logs().objects().put(&scan_key(query, table), Bytes::new(), Hedging::Idle).await
     }
 
     /// Whether the statement that writes through a handle may have scanned the same table. Silence
     /// says no only if this server has been up, and has lost no report, since the handle was opened.
-    pub async fn may_have_scanned(&self, client: u64, handle: u64) -> Result<bool> {
-        let (objects, remembered) = (self.lake.logs().objects(), self.remembered(client));
+    pub async fn may_have_scanned(&self, client: Client, handle: Handle) -> Result<bool> {
+        let objects = self.lake.logs().objects();
+        let remembered = self.remembered(client.query.map_or(client.id, |query| query.id));
         drop(objects.in_time(async { Ok(remembered.reporting.write().await) }).await?);
         let heard_since = remembered.lost_report.lock().unwrap_or(self.started);
-        let session = self.session(client).await?;
-        Ok(session.of_handle(handle).is_none_or(|write| {
+        let may_be_lost = |opened: Time| objects.now().since(opened) >= heard_since.elapsed();
+        if let Some(query) = client.query {
+            let note = objects.get(&scan_key(query, handle.table), None, Hedging::Normal).await?;
+            let is_swept = layout::cache_day(query.began) + 1 < layout::cache_day(objects.now());
+            return Ok(note.is_some() || is_swept || may_be_lost(query.began));
+        }
+        let session = self.session(client.id).await?;
+        Ok(session.of_handle(handle.id).is_none_or(|write| {
             let mut same = session.openings.iter().filter(|it| it.table == write.table);
-            objects.now().since(write.asked) >= heard_since.elapsed()
-                || same.any(|it| it.scanned_after >= Some(write.number))
+            may_be_lost(write.asked) || same.any(|it| it.scanned_after >= Some(write.number))
         }))
     }
 
@@ -214,6 +241,10 @@ fn root() -> String {
 
 fn folder(day: u64) -> String {
     format!("{}{day:06}/", root())
+}
+
+fn scan_key(query: Query, table: TableId) -> String {
+    format!("{}scans/{:016x}-{table}", folder(layout::cache_day(query.began)), query.id)
 }
 
 async fn delete_before(objects: Objects, day: u64) -> Result<()> {

@@ -1,17 +1,19 @@
 //! The answer to a load: which version an engine is shown, and what is added for its library.
 
 use axum::http::HeaderMap;
-use ledgerline::{TableView, Version};
+use bytes::Bytes;
+use ledgerline::{TableId, TableView, Time, Version};
 use serde_json::{Value, json};
 
-use crate::client::{Client, Handle, Library};
+use crate::client::{Client, Handle, Library, needs_history};
 use crate::failure::{Failure, Result, unsupported};
 use crate::loads::Occasion;
 use crate::mirror::metadata::{NULL_LISTS, withhold_lists};
 use crate::mirror::{Served, twins};
 use crate::names::{NOW, TableName, When};
-use crate::old_spark::steer;
-use crate::session::{Event, Opening};
+use crate::old_spark::{is_old, steer};
+use crate::properties::RETRIES;
+use crate::session::Opening;
 use crate::{Catalog, settings};
 
 impl Catalog {
@@ -20,44 +22,80 @@ impl Catalog {
         TableName { name, when }: TableName,
         opens: bool,
         headers: &HeaderMap,
-    ) -> Result<Value> {
-        let (lake, asked) = (&self.lake, self.lake.logs().objects().now());
+    ) -> Result<Bytes> {
+        let asked = self.lake.logs().objects().now();
         let (library, client) = (Library::of(headers), Client::of(headers));
         if when == NOW && opens {
             client.map_or(Ok(()), settings::check_opening)?;
         }
-        let view = match &when {
+        if let Some(handle) = client.and_then(Client::frozen).filter(|_| when == NOW) {
+            let table = self.lake.table_by_id(handle.table, &name);
+            let served = self.mirrors.brief_at(&table, handle.opened).await?;
+            return self.shared_answer(&served, headers).await;
+        }
+        let view = self.view(&name, &when).await?;
+        if library == Library::DuckDb && when == NOW {
+            let names = self.check_names_for_duckdb(&view, &name, &when);
+            let answer = self.latest_for_duckdb(view.clone(), asked, headers);
+            return Ok(futures::try_join!(names, answer)?.1.to_string().into());
+        } else if library == Library::DuckDb {
+            self.check_names_for_duckdb(&view, &name, &when).await?;
+        }
+        let served = match client {
+            _ if when != NOW => self.mirrors.fixed(view).await?,
+            Some(Client { query: Some(query), .. }) => self.fit_to_query(query, &view).await?,
+            Some(Client { reports: true, .. }) if opens => {
+                self.mirrors.latest(&twins::without_queue(view).await?).await?
+            }
+            _ => self.latest_for(&view, library, client).await?,
+        };
+        self.check_readable(&served, library).await?;
+        let is_noted = library == Library::Java && needs_history(library, client);
+        if is_noted || when != NOW {
+            let occasion = Occasion { opens, is_latest: when == NOW };
+            return Ok(self
+                .own_answer(&served, occasion, asked, headers)
+                .await?
+                .to_string()
+                .into());
+        }
+        let answer = self.shared_answer(&served, headers).await?;
+        let handle = self.handle(served.view().table().id(), served.version());
+        Ok(match config(handle, headers) {
+            Some(config) => with_config(&answer, &config),
+            None => answer,
+        })
+    }
+
+    async fn view(&self, name: &str, when: &When) -> Result<TableView> {
+        let lake = &self.lake;
+        match when {
             When::At(target) => {
-                let view = lake.writer().view_named(&name, *target).await;
-                let view = view.map_err(|error| Failure::from(error).about(&name))?;
-                TableView::new(lake.table_by_id(view.table, &name), view)
+                let view = lake.writer().view_named(name, *target).await;
+                let view = view.map_err(|error| Failure::from(error).about(name))?;
+                Ok(TableView::new(lake.table_by_id(view.table, name), view))
             }
             When::Pinned(pin) => {
-                lake.pinned(pin, Some(std::slice::from_ref(&name))).await?.table(&name)?.clone()
-            }
-        };
-        if library == Library::DuckDb {
-            self.check_names_for_duckdb(&view, &name, &when).await?;
-            if when == NOW {
-                return self.latest_for_duckdb(view, asked, headers).await;
+                Ok(lake.pinned(pin, Some(&[name.to_owned()])).await?.table(name)?.clone())
             }
         }
-        let opener = client.filter(|client| client.reports && opens && when == NOW);
-        let (served, is_held_back) = match opener {
-            Some(client) => {
-                let latest = self.mirrors.latest(&twins::without_queue(view).await?).await?;
-                let version = latest.version();
-                let served = match client.query {
-                    Some(query) => self.fit_to_query(query, latest).await?,
-                    None => latest,
-                };
-                let is_held_back = served.version() < version;
-                (served, is_held_back)
-            }
-            None if when == NOW => (self.mirrors.latest(&view).await?, false),
-            None => (self.mirrors.fixed(view).await?, false),
-        };
-        self.mirrors.check_imports(&served).await?;
+    }
+
+    /// The latest version, with as much history as a client needs.
+    pub async fn latest_for(
+        &self,
+        view: &TableView,
+        library: Library,
+        client: Option<Client>,
+    ) -> Result<Served> {
+        match needs_history(library, client) {
+            true => self.mirrors.latest(view).await,
+            false => self.mirrors.brief(view).await,
+        }
+    }
+
+    async fn check_readable(&self, served: &Served, library: Library) -> Result<()> {
+        self.mirrors.check_imports(served).await?;
         if library == Library::PyIceberg
             && let Some(path) = self.find_null_list(served.view()).await?
         {
@@ -66,51 +104,64 @@ impl Catalog {
                  package for this table, or DuckDB, Spark or Trino"
             )));
         }
-        let mut response = match when == NOW && !is_held_back {
-            true => self.with_history(&served, headers).await?,
-            false => served.response(library),
-        };
-        if is_held_back {
-            self.mirrors.add_origin(&served, &mut response["metadata"]).await?;
-        }
-        steer(&mut response, headers, served.view().definition());
-        match library {
-            Library::DuckDb => self.fix_for_duckdb(&served, &mut response["metadata"], headers),
-            Library::ClickHouse => served.move_into_its_location(&mut response).await?,
-            _ => {}
-        }
-        let handle =
-            opens.then(|| self.open_handle(headers, &mut response, served.version(), is_held_back));
-        self.note_load(client, &response, Occasion { opens, is_latest: when == NOW }).await?;
-        if let Some((client, handle)) = opener.zip(handle) {
-            let opening = Opening::of(served.view(), handle, asked);
-            self.open(client, opening, served.view(), &mut response["metadata"]).await?;
-        }
-        Ok(response)
+        Ok(())
     }
 
-    async fn open(
+    /// The answer to a load by a plain name, for a client of which nothing is noted.
+    async fn shared_answer(&self, served: &Served, headers: &HeaderMap) -> Result<Bytes> {
+        let library = Library::of(headers);
+        let make = async {
+            let mut answer = self.with_history(served, headers).await?;
+            steer(&mut answer, headers, served.view().definition());
+            match library {
+                Library::ClickHouse => served.move_into_its_location(&mut answer).await?,
+                // Its retry would be shown the same version, and send the same change.
+                Library::Java => answer["metadata"]["properties"][RETRIES] = "0".into(),
+                _ => {}
+            }
+            Ok(answer)
+        };
+        served.shared_answer((library, is_old(headers)), make).await
+    }
+
+    /// The answer to any other load, which is noted if it is Spark's.
+    async fn own_answer(
         &self,
-        client: Client,
-        opening: Opening,
-        view: &TableView,
-        metadata: &mut Value,
-    ) -> Result<()> {
-        match client.query {
-            Some(query) => Ok(self.record(query, Event::Opened(opening)).await.map(drop)?),
-            None => futures::try_join!(
-                self.lend_list(client, opening, metadata),
-                self.open_unnamed(client, opening, view)
-            )
-            .map(drop),
+        served: &Served,
+        occasion: Occasion,
+        asked: Time,
+        headers: &HeaderMap,
+    ) -> Result<Value> {
+        let (library, client, view) = (Library::of(headers), Client::of(headers), served.view());
+        let mut answer = match occasion.is_latest {
+            true => self.with_history(served, headers).await?,
+            false => served.response(library),
+        };
+        steer(&mut answer, headers, view.definition());
+        match library {
+            Library::DuckDb => self.fix_for_duckdb(served, &mut answer["metadata"], headers),
+            Library::ClickHouse => served.move_into_its_location(&mut answer).await?,
+            _ => {}
         }
+        self.note_load(client, &answer, occasion).await?;
+        if occasion.opens {
+            let handle = self.open_handle(headers, &mut answer, view.table().id(), view.version());
+            if let Some(client) = client.filter(|it| it.reports && occasion.is_latest) {
+                let opening = Opening::of(view, handle, asked);
+                futures::try_join!(
+                    self.lend_list(client, opening, &mut answer["metadata"]),
+                    self.open_unnamed(client, opening, view)
+                )?;
+            }
+        }
+        Ok(answer)
     }
 
     /// The latest version, for a load or as the answer to a commit.
     pub async fn with_history(&self, served: &Served, headers: &HeaderMap) -> Result<Value> {
         let library = Library::of(headers);
         let mut answer = served.response_to_follow(library).await?;
-        if Client::of(headers).is_some_and(|client| client.reports) {
+        if Client::of(headers).is_some_and(|it| it.reports && it.query.is_none()) {
             self.mirrors.add_origin(served, &mut answer["metadata"]).await?;
         }
         if library == Library::PyIceberg {
@@ -128,13 +179,26 @@ impl Catalog {
         &self,
         headers: &HeaderMap,
         answer: &mut Value,
+        table: TableId,
         opened: Version,
-        is_held_back: bool,
     ) -> u64 {
-        let handle = Handle { id: self.lake.logs().objects().env().random(), opened, is_held_back };
-        if let Some(token) = Client::of(headers).and_then(|_| handle.token(headers)) {
-            answer["config"] = json!({ "token": token });
+        let handle = self.handle(table, opened);
+        if let Some(config) = config(handle, headers) {
+            answer["config"] = config;
         }
         handle.id
     }
+
+    fn handle(&self, table: TableId, opened: Version) -> Handle {
+        Handle { id: self.lake.logs().objects().env().random(), opened, table }
+    }
+}
+
+fn config(handle: Handle, headers: &HeaderMap) -> Option<Value> {
+    Client::of(headers).and_then(|_| handle.token(headers)).map(|token| json!({ "token": token }))
+}
+
+/// `answer` is a JSON object that has other members.
+fn with_config(answer: &[u8], config: &Value) -> Bytes {
+    [format!(r#"{{"config":{config},"#).as_bytes(), &answer[1..]].concat().into()
 }

@@ -93,11 +93,27 @@ def test_trino_is_refused_the_latest_version_unless_it_names_its_queries(catalog
 
 def test_nothing_ties_the_statements_of_trinos_transaction_together(catalog):
     """The wrong answer: each statement has its own name, and keeps the tables of earlier ones."""
-    pair, (first, second) = Pair(catalog.lake), (connect(catalog, TRINO, True) for _ in range(2))
-    a, b = pair.names
+    pair = Pair(catalog.lake)
+    first, (a, b) = connect(catalog, TRINO, True), pair.names
     assert first(a) == 1
     pair.add()
-    assert (first(b), second(b)) == (1, 2)
+    assert (first(b), connect(catalog, TRINO, True)(b)) == (1, 2)
+
+
+def test_a_named_query_has_all_from_before_it_and_no_later_transaction_on_any_server(catalog):
+    pair = Pair(catalog.lake)
+    (a, b), (one, other) = pair.names, pair.tables
+    one.append(rows(7))
+    load = connect(catalog, TRINO, True)
+    for _ in range(40):
+        other.append(rows(8))
+    pair.add()
+    other.append(rows(9))
+    pair.add()
+    catalog.lake.create_table("new", SCHEMA).append(rows(1))
+    assert load(b) == 41
+    catalog.restart()
+    assert [load(a), load(b), load("new")] == [2, 41, 1]
 
 
 def test_a_table_that_spark_scans_and_then_describes_refuses_one_load(catalog):

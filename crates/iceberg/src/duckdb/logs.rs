@@ -13,6 +13,7 @@ use crate::mirror::Served;
 use crate::mirror::history::SnapshotId;
 use crate::mirror::metadata::{Metadata, SIGNPOST, id_of_twin, withhold_lists};
 use crate::mirror::twins::{Twin, Twins};
+use crate::properties::RETRIES;
 
 const YEAR_9999_MS: i64 = 253_370_764_800_000;
 const LOG_IS_OFF: &str = "/this-query-might-see-a-transaction-in-one-table-and-not-in-another-so-set-\
@@ -110,7 +111,7 @@ pub fn metadata_of_twin(served: &Served, latest: &Value, twin: &Twin) -> Value {
         false => older_metadata(served, latest, twin),
     };
     // A retry would send the same rows, and build on a snapshot that may be withheld.
-    metadata["properties"]["commit.retry.num-retries"] = "0".into();
+    metadata["properties"][RETRIES] = "0".into();
     metadata
 }
 

@@ -37,9 +37,16 @@ impl Catalog {
                 None => Ok(Session::default()),
             }
         };
-        let ((view, closed), mut earlier) = futures::try_join!(twins::decided(view, asked), open)?;
+        let (mut served, (decided, closed), mut earlier) = futures::try_join!(
+            self.mirrors.brief(&view),
+            twins::decided(view.clone(), asked),
+            open
+        )?;
         earlier.openings.retain(|it| it.handle != id);
-        let served = self.mirrors.latest(&view).await?;
+        // Of what came during the wait, only a transaction must be shown.
+        if decided.log_view().mark.lake > served.view().log_view().mark.lake {
+            served = self.mirrors.brief(&decided).await?;
+        }
         self.mirrors.check_imports(&served).await?;
         let twins = self.mirrors.twins(&served, asked..=closed, connected, &earlier).await?;
         let mut response = served.response(Library::DuckDb);

@@ -1,13 +1,15 @@
 //! What the commits between two loads appended. Only the log knows, as compaction takes files away.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
 
 use futures::TryStreamExt;
 use ledgerline::{Error, LiveFile, Result, TableId, TableView, Time};
 use ledgerline_data::evolve;
-use ledgerline_format::{IdSet, Mark};
+use ledgerline_format::{FileId, IdSet, Mark};
 
+use super::bundles::Bundles;
 use super::history::{Operation, Span};
 use crate::properties::INCREMENTAL_COMMITS;
 
@@ -27,8 +29,8 @@ fn most_commits(view: &TableView) -> u64 {
 pub struct Appends {
     /// In the order of their commits. None if they are unknown.
     pub files: Option<Vec<LiveFile>>,
-    /// The same files, by the millisecond of their commits.
-    by_time: Vec<Run>,
+    /// What gets a snapshot each: every millisecond's appends. If those are too many, the oldest share one.
+    pub runs: Vec<Run>,
     /// What the other commits did, if there were any.
     pub rest: Option<Operation>,
 }
@@ -47,21 +49,25 @@ pub struct Run {
 
 impl Appends {
     pub const UNKNOWN: Self =
-        Self { files: None, by_time: Vec::new(), rest: Some(Operation::Overwrite) };
+        Self { files: None, runs: Vec::new(), rest: Some(Operation::Overwrite) };
 
     /// Those after `before`, or from the start, up to `view`. Unknown if the commits are too many, or have expired.
-    pub async fn after(before: Option<&TableView>, view: &TableView) -> Result<Self> {
+    pub async fn after(
+        before: Option<&TableView>,
+        view: &TableView,
+        most_runs: usize,
+    ) -> Result<Self> {
         let version = before.map_or(0, TableView::version);
         if view.version() - version > most_commits(view) {
             return Ok(Self::UNKNOWN);
         }
-        match Self::read(before, view).await {
+        match Self::read(before, view, most_runs).await {
             Err(Error::Expired(_)) => Ok(Self::UNKNOWN),
             result => result,
         }
     }
 
-    async fn read(before: Option<&TableView>, view: &TableView) -> Result<Self> {
+    async fn read(before: Option<&TableView>, view: &TableView, most_runs: usize) -> Result<Self> {
         let (mut files, mut by_time, mut rest) = (Vec::new(), Vec::new(), None);
         let mut definitions = Vec::from_iter(before.map(|it| it.definition().clone()));
         let after = before.map_or(0, TableView::version);
@@ -83,19 +89,31 @@ impl Appends {
         // After a restore, a column may be narrower than it was when they were written.
         let fields = &view.definition().fields;
         let is_readable = definitions.iter().all(|then| evolve::can_read(fields, &then.fields));
-        Ok(Self { files: (is_readable || files.is_empty()).then_some(files), by_time, rest })
+        let files = (is_readable || files.is_empty()).then_some(files);
+        Ok(Self { files, runs: at_most(most_runs, &by_time), rest })
     }
 
-    /// What gets a snapshot each: every millisecond's appends. If those are too many, the oldest share one.
-    pub fn runs(&self, most: usize) -> Vec<Run> {
-        let (oldest, rest) = self.by_time.split_at((self.by_time.len() + 1).saturating_sub(most));
-        let shared = oldest.first().zip(oldest.last()).map(|(first, last)| Run {
-            span: Span { through: last.span.through, ..first.span },
-            time: first.time,
-            until: (oldest.len() > 1).then_some(last.time),
-            files: 0..last.files.end,
-        });
-        shared.into_iter().chain(rest.iter().cloned()).collect()
+    /// The number of each file's run.
+    pub fn run_of_each(&self) -> BTreeMap<FileId, usize> {
+        let Some(files) = &self.files else { return BTreeMap::new() };
+        let runs = self.runs.iter().map(|run| &files[run.files.clone()]).zip(0..);
+        runs.flat_map(|(files, run)| files.iter().map(move |live| (live.id, run))).collect()
+    }
+
+    /// Puts bundles in the place of their files.
+    pub fn show(&mut self, bundles: &Bundles) {
+        let Some(files) = &mut self.files else { return };
+        let bundled = IdSet::from_iter(bundles.values().flat_map(|bundle| &bundle.files));
+        let shown = |live: &LiveFile| match bundles.get(&live.id) {
+            Some(bundle) => Some(bundle.shown.clone()),
+            None => (!bundled.contains(live.id)).then(|| live.clone()),
+        };
+        let all = std::mem::take(files);
+        for run in &mut self.runs {
+            let first = files.len();
+            files.extend(all[run.files.clone()].iter().filter_map(shown));
+            run.files = first..files.len();
+        }
     }
 
     pub fn known(&self) -> &[LiveFile] {
@@ -105,6 +123,17 @@ impl Appends {
     pub fn ids(&self) -> IdSet {
         self.known().iter().map(|live| live.id).collect()
     }
+}
+
+fn at_most(most: usize, runs: &[Run]) -> Vec<Run> {
+    let (oldest, rest) = runs.split_at((runs.len() + 1).saturating_sub(most));
+    let shared = oldest.first().zip(oldest.last()).map(|(first, last)| Run {
+        span: Span { through: last.span.through, ..first.span },
+        time: first.time,
+        until: (oldest.len() > 1).then_some(last.time),
+        files: 0..last.files.end,
+    });
+    shared.into_iter().chain(rest.iter().cloned()).collect()
 }
 
 /// A stream that is told to start at a snapshot's very time passes over older ones of that time.

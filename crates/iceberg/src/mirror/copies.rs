@@ -10,8 +10,10 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream, try_join};
 use itertools::Itertools;
 use ledgerline::{Definition, LiveFile, Table, TableView};
 use ledgerline_bucket::Hedging;
-use ledgerline_data::{FileForm, Source, copy_fits, file_form, holds_odd_floats, portable_copy};
-use ledgerline_format::{FileId, IdSet, Location, layout};
+use ledgerline_data::{
+    FileForm, Reader, Source, copy_fits, file_form, holds_odd_floats, portable_copy,
+};
+use ledgerline_format::{FileId, Location, layout};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
@@ -19,7 +21,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::failure::{Failure, Result, unsupported};
 use crate::schema::{had_other_forms, has_names_alike};
 
-const FILES_PER_BATCH: usize = 32 << 10;
 const FILES_AT_ONCE: usize = 64;
 /// A copy is put together in memory, so files of this many MiB in all are copied at once.
 const MOST_MEBIBYTES: u32 = 256;
@@ -43,17 +44,6 @@ pub fn carry_over(earlier: &Definition, later: &Definition) -> bool {
 /// The file of which an engine's URI names a copy, if it names one.
 pub fn original_of(table: &Table, uri: &str) -> Option<FileId> {
     layout::copied_file(table.id(), uri.strip_prefix(table.lake().uri())?)
-}
-
-/// The copies that the live files with these ids need.
-pub async fn of_live(view: &TableView, ids: &IdSet) -> Result<Copies> {
-    let batches =
-        Vec::from_iter(ids.iter().chunks(FILES_PER_BATCH).into_iter().map(IdSet::from_iter));
-    let mut copies = Copies::new();
-    for ids in batches {
-        copies.extend(of_files(view, &view.log_view().files_by_id(&ids).await?).await?);
-    }
-    Ok(copies)
 }
 
 /// The copies that these files need, which must be in the order of their ids.
@@ -148,8 +138,9 @@ async fn find_or_make(
         objects.put(&format!("{stem}{revision}-{NO_COPY}"), Bytes::new(), Hedging::Normal).await?;
         return Ok(None);
     }
-    let file = live.id;
-    let content: Bytes = portable_copy(view.shape(), live, source).await?;
+    let (file, location) = (live.id, live.file.location.clone());
+    let read = |reader: Reader| reader.read(stream::iter([Ok((live, source))]));
+    let content: Bytes = portable_copy(view.shape(), location, read).await?;
     // Its name follows from its bytes, so copies that race never put other bytes under one key.
     let key = format!("{stem}{revision}-{:016x}.parquet", xxh3_64(&content));
     let bytes = content.len() as u64;

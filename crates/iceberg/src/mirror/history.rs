@@ -16,7 +16,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use ledgerline::{Definition, Operation as Native, TableId, Time, Version};
+use ledgerline::{Definition, LiveFile, Operation as Native, TableId, Time, Version};
 use ledgerline_format::{Change, ColumnId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -27,6 +27,7 @@ const LONGEST_HISTORY: usize = 3000;
 /// Appends get a snapshot each only while that keeps the history within this length.
 const SHORT_HISTORY: usize = LONGEST_HISTORY / 3;
 const MOST_APPENDS_PER_LOAD: usize = 256;
+const BRIEF_VERSIONS: usize = 8;
 
 pub type SnapshotId = u64;
 
@@ -70,6 +71,12 @@ pub struct Span {
 impl Span {
     pub fn id_of_appends(self) -> SnapshotId {
         self.id(0)
+    }
+
+    /// Another server may bundle the same appends otherwise, and a count of files then means other rows.
+    pub fn id_of_bundled_appends(self, files: &[LiveFile]) -> SnapshotId {
+        let sizes = files.iter().flat_map(|live| [live.id, live.file.rows]);
+        self.id(xxh3_64(&Vec::from_iter(sizes.flat_map(u64::to_le_bytes))))
     }
 
     pub fn id_of_the_rest(self) -> SnapshotId {
@@ -229,4 +236,11 @@ pub fn extend(
         (history[0].operation, history[0].list_key) = (Operation::Append, None);
     }
     history
+}
+
+/// The end of a brief mirror's history, in which each version follows an append that is unknown.
+pub fn shortened(mut history: Vec<Snapshot>) -> Vec<Snapshot> {
+    let unknown = history.iter().enumerate().rev().filter(|(_, it)| it.list_key.is_none());
+    let first = unknown.take(BRIEF_VERSIONS).last().map_or(0, |(place, _)| place);
+    history.split_off(first)
 }

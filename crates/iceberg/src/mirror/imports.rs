@@ -21,7 +21,7 @@ pub struct Checked {
 
 impl Mirrors {
     /// Fails if it finds that a file which engines read in place is not what was imported.
-    pub async fn check_imports(&self, Served { mirror, view }: &Served) -> Result<()> {
+    pub async fn check_imports(&self, Served { mirror, view, .. }: &Served) -> Result<()> {
         let is_shown = |id: &FileId| {
             !mirror.copies.contains_key(id) && !matches!(mirror.dead.get(id), Some(Dead::All))
         };

@@ -3,11 +3,14 @@
 //! Only versions that somebody loads become snapshots. Each is built from the one served before
 //! it, and descends from that: an engine checks a rewrite by walking from the newest snapshot back
 //! to the one that it read, and gives up if it cannot get there. [`history`] says what lies between.
+//! An engine that needs none of that is shown a [`brief`] mirror.
 
 mod appends;
 mod avro;
 pub mod bait;
+mod brief;
 mod build;
+pub mod bundles;
 mod chunks;
 pub mod copies;
 mod encode;
@@ -27,6 +30,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use ledgerline::{Error, Table, TableId, TableView, Target, Time, Version};
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::codec;
@@ -35,9 +39,11 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use tokio::time::Instant;
 
+use self::brief::Briefs;
 use self::build::Lineage;
+use self::bundles::Bundles;
 use self::chunks::Chunk;
 use self::copies::Copies;
 use self::encode::{DeleteFile, Manifest};
@@ -62,8 +68,8 @@ enum Dead {
     Some(DeleteFile),
 }
 
-/// After waiting this long for a load, a rewrite asks the bucket instead.
-const LONGEST_WAIT: Duration = Duration::from_secs(5);
+/// An answer names a folder by the time of its load, so it is made again once it is this old.
+const ANSWER_LASTS: Duration = Duration::from_secs(1);
 
 /// Java cannot commit to a table whose last update is logged a minute ahead of its own clock.
 const MOST_LOGGED_AHEAD: Duration = Duration::from_secs(30);
@@ -86,12 +92,16 @@ struct Mirror {
     chunks: Vec<Chunk>,
     dead: BTreeMap<FileId, Dead>,
     copies: Copies,
+    #[serde(default)]
+    bundles: Bundles,
     /// Oldest first. Empty at version 0.
     history: Vec<Snapshot>,
     schemas: Vec<Schema>,
     /// False if it names carried files by their own keys, as releases up to 0.3.0 did.
     #[serde(default)]
     names_shown_keys: bool,
+    #[serde(default)]
+    is_brief: bool,
 }
 
 codec::kinds!(b'E' => Mirror);
@@ -109,12 +119,35 @@ impl Mirror {
 pub struct Served {
     mirror: Arc<Mirror>,
     view: TableView,
+    answers: Arc<Mutex<BTreeMap<Audience, (Instant, Bytes)>>>,
 }
 
+/// A library, and whether it is [an old one](crate::old_spark).
+pub type Audience = (Library, bool);
+
 impl Served {
+    fn new(mirror: Mirror, view: TableView) -> Self {
+        Self { mirror: Arc::new(mirror), view, answers: Arc::default() }
+    }
+
+    /// An answer that is the same for all of its audience. It is made only if there is no recent one.
+    pub async fn shared_answer(
+        &self,
+        audience: Audience,
+        make: impl Future<Output = Result<Value>>,
+    ) -> Result<Bytes> {
+        let known = self.answers.lock().get(&audience).cloned();
+        if let Some((_, answer)) = known.filter(|(made, _)| made.elapsed() < ANSWER_LASTS) {
+            return Ok(answer);
+        }
+        let (made, answer) = (Instant::now(), Bytes::from(make.await?.to_string()));
+        self.answers.lock().insert(audience, (made, answer.clone()));
+        Ok(answer)
+    }
+
     /// The answer to a load of the latest version, or to a commit. A stream may follow it.
     pub async fn response_to_follow(&self, library: Library) -> Result<Value> {
-        if library != Library::Java || self.mirror.history.is_empty() {
+        if library != Library::Java || self.mirror.is_brief || self.mirror.history.is_empty() {
             return Ok(self.response(library));
         }
         let Mirror { lake_uri, history, .. } = &*self.mirror;
@@ -176,7 +209,7 @@ impl Served {
     fn render(&self, library: Library, places: &Places) -> Value {
         let Mirror { lake_uri, metadata_key, schemas, history, bait, .. } = &*self.mirror;
         let (mut history, lost) = match library {
-            Library::Java => places.show(&self.view, history),
+            Library::Java if !self.mirror.is_brief => places.show(&self.view, history),
             Library::PyIceberg => (history::without_narrow(history), Vec::new()),
             _ => (history.clone(), Vec::new()),
         };
@@ -236,6 +269,7 @@ type Slot = Arc<tokio::sync::Mutex<Option<Served>>>;
 /// The mirrors of a lake's tables.
 pub struct Mirrors {
     latest: Mutex<LruCache<TableId, Slot>>,
+    briefs: Briefs,
     transactions: Mutex<LruCache<TableId, Transactions>>,
     checked: Mutex<LruCache<TableId, Arc<Mutex<Checked>>>>,
     /// The day for which this server has stored each table's [origin].
@@ -247,6 +281,7 @@ impl Mirrors {
     pub fn new() -> Self {
         Self {
             latest: Mutex::new(LruCache::new(TABLES_REMEMBERED)),
+            briefs: Briefs::new(),
             transactions: Mutex::new(LruCache::new(TABLES_REMEMBERED)),
             checked: Mutex::new(LruCache::new(TABLES_REMEMBERED)),
             origins: Mutex::new(LruCache::new(TABLES_REMEMBERED)),
@@ -291,37 +326,8 @@ impl Mirrors {
         let day = layout::cache_day(view.table().lake().logs().objects().now());
         let name = format!("v{}", view.version());
         match stored(view.table(), day, &name).await?.filter(|it| it.time == view.timestamp()) {
-            Some(mirror) => Ok(Served { mirror: Arc::new(mirror), view }),
+            Some(mirror) => Ok(Served::new(mirror, view)),
             None => self.build(Lineage::Unknown, view, day, &name).await,
-        }
-    }
-
-    /// A version shortly before one that is served, with no history.
-    pub async fn earlier(&self, later: &Served, view: TableView) -> Result<Served> {
-        if later.view.definition().revision != view.definition().revision {
-            return self.fixed(view).await;
-        }
-        let (beside, day) = (Lineage::Beside(later), later.mirror.day);
-        let mirror = build::mirror(beside, &view, day, &self.stored_ids).await?;
-        Ok(Served { mirror: mirror.into(), view })
-    }
-
-    /// How many data files engines are shown at a version.
-    pub async fn files_shown(&self, view: &TableView) -> Result<u64> {
-        let slot = self.latest.lock().get(&view.table().id()).cloned().unwrap_or_default();
-        let find = |served: &Option<Served>| {
-            let mut history = served.iter().flat_map(|served| &served.mirror.history);
-            Some(history.find(|snapshot| snapshot.id == view.version())?.totals?.data_files)
-        };
-        let objects = view.table().lake().logs().objects();
-        let known = timeout(LONGEST_WAIT, slot.lock()).await.ok().and_then(|slot| find(&slot));
-        if let Some(files) = known.or((view.version() == 0).then_some(0)) {
-            return Ok(files);
-        }
-        let day = layout::cache_day(objects.now());
-        match find(&newer(view.table(), None, day).await?) {
-            Some(files) => Ok(files),
-            None => Ok(find(&Some(self.fixed(view.clone()).await?)).unwrap_or_default()),
         }
     }
 
@@ -332,8 +338,9 @@ impl Mirrors {
         day: u64,
         name: &str,
     ) -> Result<Served> {
-        let objects = view.table().lake().logs().objects();
+        let objects = view.table().lake().logs().objects().clone();
         objects.prepare_to_write().await?;
+        let view = view.cached();
         let build = |lineage| build::mirror(lineage, &view, day, &self.stored_ids);
         let mirror = match build(lineage).await {
             // Cleanup has taken the previous version.
@@ -354,7 +361,7 @@ impl Mirrors {
         for name in names {
             objects.put(&format!("{folder}{name}"), bytes.clone(), Hedging::Normal).await?;
         }
-        Ok(Served { mirror: Arc::new(mirror), view })
+        Ok(Served::new(mirror, view))
     }
 }
 
@@ -380,7 +387,7 @@ async fn newer(table: &Table, known: Option<Served>, day: u64) -> Result<Option<
     }
     match table.view(Target::Version(mirror.version)).await {
         Ok(view) if view.timestamp() != mirror.time => Ok(known),
-        Ok(view) => Ok(Some(Served { mirror: Arc::new(mirror), view })),
+        Ok(view) => Ok(Some(Served::new(mirror, view))),
         Err(Error::Expired(_) | Error::NotFound(_)) => Ok(None),
         Err(error) => Err(error.into()),
     }

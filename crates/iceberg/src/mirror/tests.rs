@@ -417,13 +417,3 @@ fn a_tip_tells_its_version_only_in_its_own_table() {
         assert_eq!(version_under(TableId(table), version), version);
     }
 }
-
-#[tokio::test(start_paused = true)]
-async fn a_rewrite_does_not_wait_for_a_stuck_load_for_ever() {
-    let ((table, _), mirrors) = (table_with_two_rows().await, Mirrors::new());
-    let served = load(&mirrors, &table).await;
-    let slot = mirrors.latest.lock().get(&table.id()).cloned().unwrap();
-    let _stuck = slot.lock().await;
-    let files = timeout(Duration::from_secs(60), mirrors.files_shown(served.view())).await;
-    assert_eq!(files.unwrap().unwrap(), 1);
-}

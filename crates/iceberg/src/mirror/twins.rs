@@ -263,7 +263,7 @@ impl Transactions {
 }
 
 /// The commits after one version and up to another. None if they have expired.
-async fn between(
+pub async fn between(
     view: &TableView,
     after: Version,
     through: Version,

@@ -7,20 +7,21 @@
 //! That would not stop a handle which has read the list before. For that the later load is refused,
 //! if the earlier has had no scan reported.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::TryFutureExt;
 use futures::future::try_join_all;
+use futures::{TryFutureExt, TryStreamExt};
 use itertools::Itertools;
-use ledgerline::{Error, TableView};
+use ledgerline::{Error, TableId, TableView, Target, Time};
 use ledgerline_bucket::Hedging;
 use ledgerline_format::layout;
 use serde_json::Value;
 
 use crate::Catalog;
 use crate::client::Client;
-use crate::failure::{Result, invalid};
-use crate::mirror::unreadable_list;
+use crate::failure::{Failure, Result, invalid};
+use crate::mirror::{twins, unreadable_list};
 use crate::session::{Event, Opening, Session};
 
 const REVOKED: &str = "/this-query-might-see-a-transaction-in-one-table-and-not-in-another-so-run-it-\
@@ -119,6 +120,28 @@ impl Catalog {
                 view.table().name()
             ))),
         }
+    }
+
+    /// Whether an opening lacks a change to its table that was saved together with one in `later`.
+    /// True if its table's history is gone.
+    async fn is_behind(&self, opening: Opening, later: Opening) -> Result<bool> {
+        match self.first_missed(opening, later.table).await {
+            Err(Failure::Lake(Error::NotFound(_) | Error::Expired(_))) => Ok(true),
+            missed => Ok(missed?.is_some_and(|time| time <= later.time)),
+        }
+    }
+
+    /// The time of the first transaction with another table that an opening lacks.
+    async fn first_missed(&self, opening: Opening, other: TableId) -> Result<Option<Time>> {
+        let table = self.lake.table_by_id(opening.table, &opening.table.to_string());
+        let view = twins::without_queue(table.view(Target::Latest).await?).await?;
+        let mut batches = pin!(view.log_view().commits_after(opening.version).await?);
+        while let Some(commits) = batches.try_next().await? {
+            if let Some(commit) = commits.iter().find(|it| it.tables.contains(&other)) {
+                return Ok(Some(commit.mark.time));
+            }
+        }
+        Ok(None)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline::{Lake, TableId};
+use ledgerline::{Lake, TableId, TableView};
 use ledgerline_bucket::Hedging;
 use ledgerline_format::layout;
 use serde::Deserialize;
@@ -25,10 +25,8 @@ struct Manifest {
     manifest_path: String,
     content: i32,
     added_snapshot_id: i64,
-    #[serde(alias = "added_data_files_count")]
-    added_files_count: u32,
-    #[serde(alias = "existing_data_files_count")]
-    existing_files_count: u32,
+    added_rows_count: i64,
+    existing_rows_count: i64,
 }
 
 #[derive(Deserialize)]
@@ -45,7 +43,12 @@ struct File {
     content: i32,
     file_path: String,
     file_size_in_bytes: u64,
-    record_count: u64,
+    record_count: i64,
+}
+
+/// What some entries add to a table's live rows.
+fn live_rows(content: i32, rows: i64) -> i128 {
+    i128::from(rows) * if content == DATA { 1 } else { -1 }
 }
 
 /// The net effect of some snapshots. Files go by their URIs.
@@ -56,8 +59,8 @@ pub struct FileEdit {
     /// Those that an `append` added. In PyIceberg's other snapshots, files hold copies of old rows.
     pub appended: BTreeSet<String>,
     pub removed: BTreeSet<String>,
-    /// How many data files the last snapshot lists, plus those removed, less those added.
-    pub listed_before: i64,
+    /// How many live rows the last snapshot lists, plus those removed, less those added.
+    listed_before: i128,
     /// Whether they remove [the bait](crate::mirror::bait), which counts in none of the above.
     pub takes_bait: bool,
 }
@@ -66,6 +69,14 @@ impl FileEdit {
     /// Whether it is a delete or an overwrite of PyIceberg's that found no row.
     pub fn matched_nothing(&self) -> bool {
         self.takes_bait && self.removed.is_empty()
+    }
+
+    /// It goes by rows, since servers may show one version in different files.
+    pub async fn check_leaves_out_nothing(&self, parent: &TableView) -> Result<()> {
+        match i128::from(parent.scan(None, None)?.count().await?) == self.listed_before {
+            true => Ok(()),
+            false => Err(invalid("the snapshot leaves out files that it does not list as deleted")),
+        }
     }
 }
 
@@ -78,22 +89,25 @@ pub struct Folder<'a> {
 
 impl Folder<'_> {
     pub async fn edit(self, snapshots: &[NewSnapshot]) -> Result<FileEdit> {
-        let (mut edit, mut listed, mut empty) = (FileEdit::default(), 0, 0);
+        let (mut edit, mut listed, mut gained) = (FileEdit::default(), 0, 0);
         let is_bait = |uri: &str| bait::is_named_by(self.lake, self.table, uri);
         for snapshot in snapshots {
             let list: Vec<Manifest> = self.records(&snapshot.manifest_list).await?;
-            let live =
-                |m: &Manifest| i64::from(m.added_files_count) + i64::from(m.existing_files_count);
-            let is_of_data = |m: &&Manifest| m.content == DATA && !is_bait(&m.manifest_path);
-            listed = list.iter().filter(is_of_data).map(live).sum();
+            let rows = |m: &Manifest| {
+                live_rows(m.content, m.added_rows_count)
+                    + live_rows(m.content, m.existing_rows_count)
+            };
+            listed = list.iter().map(rows).sum();
             let new = list.iter().filter(|new| new.added_snapshot_id == snapshot.snapshot_id);
             let reads = Vec::from_iter(new.map(|new| self.records::<Entry>(&new.manifest_path)));
             let entries = stream::iter(reads).buffered(READS_AT_ONCE).try_concat().await?;
             let is_new =
                 |entry: &Entry| entry.snapshot_id.is_none_or(|id| id == snapshot.snapshot_id);
             for Entry { status, data_file: file, .. } in entries.into_iter().filter(is_new) {
+                let rows = live_rows(file.content, file.record_count);
+                gained += rows * (i128::from(status == ADDED) - i128::from(status == DELETED));
                 match (status, file.content) {
-                    (ADDED, DATA) if file.record_count == 0 => empty += 1,
+                    (ADDED, DATA) if file.record_count == 0 => {}
                     (ADDED, DATA) => {
                         edit.appended.extend(snapshot.is_append().then(|| file.file_path.clone()));
                         edit.added.insert(file.file_path, file.file_size_in_bytes);
@@ -109,7 +123,7 @@ impl Folder<'_> {
                 }
             }
         }
-        edit.listed_before = listed - empty + edit.removed.len() as i64 - edit.added.len() as i64;
+        edit.listed_before = listed - gained;
         Ok(edit)
     }
 

@@ -7,6 +7,7 @@ mod files;
 mod insert;
 mod intent;
 mod keyless;
+mod named;
 mod nulls;
 mod plan;
 pub mod protocol;
@@ -48,7 +49,6 @@ use crate::mirror::metadata::{self, Metadata};
 use crate::mirror::{Served, metadata_of};
 use crate::properties;
 use crate::schema::Schema;
-use crate::whole::check_not_held_back;
 
 /// How often an append is judged afresh, when the log refuses it for keys that it may not share.
 const MOST_REBASES: usize = 4;
@@ -148,8 +148,8 @@ impl Catalog {
         &self,
         name: &str,
         request: CreateTable,
-        library: Library,
-    ) -> Result<Value> {
+        sender: Sender,
+    ) -> Result<(TableId, Value)> {
         if request.location.is_some_and(|at| !at.starts_with(&metadata::any_location(&self.lake))) {
             return Err(unsupported("the catalog decides a table's location"));
         }
@@ -168,10 +168,12 @@ impl Catalog {
         let metadata = Metadata { lake, table, definition: &definition, version: 0, time, day };
         properties::check(&request.properties, &metadata.properties(), true)?;
         if request.stage_create {
-            return Ok(json!({"metadata": metadata.render(&[Schema::of(&definition)?], &[])}));
+            let metadata = metadata.render(&[Schema::of(&definition)?], &[]);
+            return Ok((table, json!({ "metadata": metadata })));
         }
         lake.writer().create_table_at(table, name, definition, Change::default()).await?;
-        Ok(self.after_commit(&lake.table_by_id(table, name)).await?.response(library))
+        let served = self.after_commit(&lake.table_by_id(table, name), sender).await?;
+        Ok((table, served.response(sender.0)))
     }
 
     /// Commits to one table, and gives its new metadata.
@@ -193,7 +195,7 @@ impl Catalog {
             Ok(table.id())
         };
         let table = commit.or_else(|failure| self.saved_before(identity, failure)).await?;
-        self.after_commit(&self.lake.table_by_id(table, name)).await
+        self.after_commit(&self.lake.table_by_id(table, name), sender).await
     }
 
     /// Commits to all of several tables, or to none.
@@ -248,7 +250,7 @@ impl Catalog {
         let earlier = wish.earlier_revision(&request.requirements)?;
         let required = Required::check(request.requirements, &wish, &now)?;
         if let Some(revision) = earlier {
-            wish.schema = Some(self.mirrors.latest(&now).await?.schema(revision)?);
+            wish.schema = Some(self.earlier_schema(&now, revision, sender).await?);
         }
         wish.check_fits(&self.lake, table.id(), now.definition())?;
         let day = layout::cache_day(self.lake.logs().objects().now());
@@ -273,6 +275,23 @@ impl Catalog {
         })
     }
 
+    /// One of the schemas that a client may have been shown.
+    async fn earlier_schema(
+        &self,
+        now: &TableView,
+        revision: u32,
+        sender: Sender,
+    ) -> Result<Schema> {
+        let shown = match sender.1.and_then(Client::frozen) {
+            Some(handle) => self.mirrors.brief_at(now.table(), handle.opened).await?,
+            None => self.latest_for(now, sender.0, sender.1).await?,
+        };
+        match shown.schema(revision) {
+            Err(_) => self.mirrors.latest(now).await?.schema(revision),
+            found => found,
+        }
+    }
+
     /// An append depends on nothing but its keys. Anything else depends on what its engine saw.
     async fn change_rows(
         &self,
@@ -282,7 +301,6 @@ impl Catalog {
         (library, client): Sender,
     ) -> Result<Option<Prepared>> {
         plan::check_handle(wish, client)?;
-        check_not_held_back(now.table(), client)?;
         let shape = Shape::new(definition.as_ref().unwrap_or(now.definition()).clone());
         let folder = Folder { lake: &self.lake, table: now.table().id() };
         let edit = folder.edit(&wish.snapshots).await?;
@@ -325,9 +343,7 @@ impl Catalog {
             Intent::Overwrite(range) => Change { replaces: Some(range), ..change },
         };
         let parent = parent_of(now, wish).await?;
-        if self.mirrors.files_shown(&parent).await?.cast_signed() != edit.listed_before {
-            return Err(invalid("the snapshot leaves out files that it does not list as deleted"));
-        }
+        edit.check_leaves_out_nothing(&parent).await?;
         // Only PyIceberg knows its range. When it tries again, it has found that still empty.
         let is_unstated = edit.matched_nothing() && wish.summaries(REPLACES).next().is_none();
         if is_unstated && seen.basis < parent.version() {
@@ -336,7 +352,7 @@ impl Catalog {
                 seen = seen.up_to_its_move(parent.version());
             }
         }
-        let noted = client.zip(seen.moved);
+        let noted = client.filter(|it| it.query.is_none()).zip(seen.moved);
         let loads = noted.map(|(client, moved)| self.loads(client, folder.table, moved));
         let loads = OptionFuture::from(loads).await.transpose()?;
         let seen = seen.knowing(client.zip(loads), wish, &edit);
@@ -360,10 +376,9 @@ impl Catalog {
         }
         // Only Iceberg's Java library reports its scans.
         match (client, intent) {
-            (
-                Some(Client { id, query, reports: true, handle: Some(handle), .. }),
-                Intent::Append,
-            ) => Ok(self.may_have_scanned(query.unwrap_or(id), handle.id).await?),
+            (Some(client @ Client { reports: true, handle: Some(handle), .. }), Intent::Append) => {
+                Ok(self.may_have_scanned(client, handle).await?)
+            }
             _ => Ok(true),
         }
     }
@@ -409,8 +424,9 @@ impl Catalog {
         Ok(())
     }
 
-    async fn after_commit(&self, table: &Table) -> Result<Served> {
-        let served = async { self.mirrors.latest(&table.view(Target::Latest).await?).await }.await;
-        served.map_err(|error| Failure::Unknown(error.to_string()))
+    async fn after_commit(&self, table: &Table, (library, client): Sender) -> Result<Served> {
+        let view = table.view(Target::Latest).err_into();
+        let served = view.and_then(async |view| self.latest_for(&view, library, client).await);
+        served.await.map_err(|error| Failure::Unknown(error.to_string()))
     }
 }

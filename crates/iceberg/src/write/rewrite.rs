@@ -7,15 +7,16 @@
 use std::sync::Arc;
 
 use futures::{TryStreamExt, try_join};
+use itertools::Itertools;
 use ledgerline::{Isolation, LiveFile, Operation, Plan, Table, TableView, Target, Version};
 use ledgerline_data::{Reader, key_hashes};
 use ledgerline_format::{Basis, Bounds, Change, Filter, IdSet, KeySet, RowId};
 use ledgerline_manifest::{attach_ids, attach_keys};
 
 use super::files::FileEdit;
+use super::named::files_at;
 use super::seen::Seen;
 use crate::failure::{Failure, Result, invalid};
-use crate::mirror::copies::original_of;
 
 pub const MOST_BOUNDS: usize = 4;
 
@@ -100,20 +101,14 @@ pub async fn removed_files(view: &TableView, edit: &FileEdit) -> Result<Vec<Live
     if edit.removed.is_empty() {
         return Ok(Vec::new());
     }
-    let table: &Table = view.table();
-    // Manifests that 0.3.0 stored name a carried file by its own key.
-    let is_named = |live: &LiveFile| {
-        let (lake, id) = (table.lake(), table.id());
-        edit.removed.contains(&lake.shown_path(id, live))
-            || edit.removed.contains(&lake.path(id, &live.file.location))
-    };
-    let mut files = view.files(&Filter::ALL).await?;
-    let copied = IdSet::from_iter(edit.removed.iter().filter_map(|uri| original_of(table, uri)));
-    files.retain(|live| copied.contains(live.id) || is_named(live));
-    if files.len() != edit.removed.len() {
-        return Err(invalid("a removed file is not in the parent snapshot"));
-    }
-    Ok(files)
+    let named = files_at(view.table(), &view.files(&Filter::ALL).await?, &edit.removed);
+    let named = named.ok_or_else(|| invalid("a removed file is not in the parent snapshot"))?;
+    Ok(named
+        .into_values()
+        .flatten()
+        .sorted_by_key(|it| it.id)
+        .dedup_by(|a, b| a.id == b.id)
+        .collect())
 }
 
 /// The claims of a plan's keys, which keep a racing upsert of an old row from being lost.

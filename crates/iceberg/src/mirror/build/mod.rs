@@ -1,5 +1,6 @@
 //! Builds the mirror of a version from the mirror of an earlier one.
 
+mod forms;
 mod snapshots;
 
 use std::sync::Arc;
@@ -11,11 +12,13 @@ use ledgerline_format::{ColumnId, FileId, IdSet, Location, RowId, layout};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::forms::{Finder, Forms};
 use super::appends::Appends;
+use super::bundles::{self, Bundles};
 use super::chunks::{self, Chunk};
 use super::copies::{self, Copies};
 use super::encode::{self, Content, DeleteFile, Entry, Manifest, Status};
-use super::history::{Operation, SnapshotId, Span};
+use super::history::{self, Operation, SnapshotId, Span};
 use super::rows::{StoredIds, positions};
 use super::uploads::{Uploads, joined};
 use super::{Dead, Mirror, Served};
@@ -35,8 +38,16 @@ pub enum Lineage<'a> {
     FromCreation,
     /// None, and the table's commits are not read.
     Unknown,
-    /// The same, but it reuses the files of a later version that has the same definition.
+    /// The last few of an earlier [brief](super::brief) mirror, if there is one.
+    Briefly(Option<&'a Served>),
+    /// None, but it reuses the files of a brief mirror of any version that has the same definition.
     Beside(&'a Served),
+}
+
+impl Lineage<'_> {
+    fn is_brief(self) -> bool {
+        matches!(self, Self::Briefly(_) | Self::Beside(_))
+    }
 }
 
 struct Builder {
@@ -52,6 +63,8 @@ struct Builder {
     added: IdSet,
     /// Those of the live files, and of the files in `appends`.
     copies: Copies,
+    bundles: Bundles,
+    is_brief: bool,
     /// Whether the old mirror's manifests are of today, and say what new ones would.
     reuses_manifests: bool,
     /// Whether engines can still read the old mirror's snapshots.
@@ -82,37 +95,50 @@ pub async fn mirror(
 ) -> Result<Mirror> {
     let schema = Schema::of(view.definition())?;
     let (before, old) = match lineage {
-        Lineage::After(previous) => (Some(&previous.view), previous.mirror.clone()),
+        Lineage::After(previous) | Lineage::Briefly(Some(previous)) => {
+            (Some(&previous.view), previous.mirror.clone())
+        }
         Lineage::Beside(later) => {
             let Mirror { day, names_shown_keys, .. } = *later.mirror;
-            let Mirror { chunks, dead, copies, .. } = &*later.mirror;
-            let (chunks, dead, copies) = (chunks.clone(), dead.clone(), copies.clone());
-            let files = Mirror { day, chunks, dead, copies, names_shown_keys, ..Mirror::default() };
+            let Mirror { chunks, dead, copies, bundles, .. } = &*later.mirror;
+            let (chunks, dead) = (chunks.clone(), dead.clone());
+            let files = Mirror { day, chunks, dead, names_shown_keys, ..Mirror::default() };
+            let files = Mirror { copies: copies.clone(), bundles: bundles.clone(), ..files };
             (Some(&later.view), Arc::new(files))
         }
-        Lineage::FromCreation | Lineage::Unknown => (None, Arc::default()),
+        Lineage::FromCreation | Lineage::Unknown | Lineage::Briefly(None) => (None, Arc::default()),
     };
     let span = Span { table: view.table().id(), after: old.version, through: view.version() };
     let appends = async {
         match lineage {
-            Lineage::Unknown | Lineage::Beside(_) => Ok(Appends::UNKNOWN),
-            _ => Ok(Appends::after(before, view).await?),
+            Lineage::After(_) | Lineage::FromCreation => {
+                Ok(Appends::after(before, view, history::room_for_appends(&old.history)).await?)
+            }
+            _ => Ok(Appends::UNKNOWN),
         }
     };
-    let ((live, dead), (was_live, was_dead), mut appends) =
-        try_join!(contents(Some(view)), contents(before), appends)?;
+    let ((files, had), mut appends) =
+        try_join!(async { try_join!(ids(Some(view)), ids(before)) }, appends)?;
     let (then, now) = (before.map(TableView::definition), view.definition());
     let carries_over = then.is_some_and(|then| copies::carry_over(then, now));
     let needs_the_same =
         carries_over && old.names_shown_keys && then.is_some_and(|then| keeps_forms(then, now));
-    let known = needs_the_same.then_some((&*old, &was_live));
-    let copies = find_copies(view, day, known, &live, &mut appends).await?;
+    let uploads = Uploads::new(view.table().lake().logs().objects().clone());
+    let finder = Finder { view, day, uploads: &uploads, is_rewritten: !lineage.is_brief() };
+    let (Forms { copies, bundles }, dead, was_dead) = try_join!(
+        finder.find(needs_the_same.then_some((&*old, &had)), &files, &mut appends),
+        dead_rows(Some(view)),
+        dead_rows(before)
+    )?;
+    let live = bundles::ids_shown(files.clone(), &bundles);
+    let was_live = bundles::ids_shown(had.clone(), &old.bundles);
     // A file that is shown at another path has been replaced, as if by a compaction.
     let moved = copies.keys().chain(old.copies.keys()).copied();
     let moved = moved.filter(|id| copies.get(id) != old.copies.get(id));
     let moved = IdSet::from_iter(moved) & &live & &was_live;
-    appends.rest = appends.rest.max((!moved.is_empty()).then_some(Operation::Replace));
     let (added, mut removed) = ((&live - &was_live) | &moved, (was_live - &live) | moved);
+    let has_moved = !added.is_disjoint(&had) || !removed.is_disjoint(&files);
+    appends.rest = appends.rest.max(has_moved.then_some(Operation::Replace));
     // Bounds are as wide as their column, and engines read them by its present type.
     let reuses_manifests = old.day == day
         && old.names_shown_keys
@@ -121,7 +147,6 @@ pub async fn mirror(
         });
     let widened = then.map(|then| widened(then, now)).unwrap_or_default();
     let (changed, turns) = (&dead ^ was_dead, Semaphore::new(FILES_AT_ONCE));
-    let uploads = Uploads::new(view.table().lake().logs().objects().clone());
     let (view, stored_ids) = (view.clone(), stored_ids.clone());
     let builder = Arc::new(Builder {
         view,
@@ -133,6 +158,8 @@ pub async fn mirror(
         appends,
         added,
         copies,
+        bundles,
+        is_brief: lineage.is_brief(),
         reuses_manifests,
         keeps_history: carries_over,
         widened,
@@ -146,6 +173,7 @@ pub async fn mirror(
     let mut next = Mirror {
         dead: builder.old.dead.clone(),
         copies: builder.copies.clone(),
+        bundles: builder.bundles.clone(),
         ..Mirror::default()
     };
     let (built, appends) =
@@ -160,14 +188,18 @@ pub async fn mirror(
     }
     next.dead.retain(|id, _| live.contains(*id));
     next.copies.retain(|id, _| live.contains(*id));
+    next.bundles.retain(|id, _| live.contains(*id));
     next.chunks.sort_unstable_by_key(|chunk| *chunk.files.start());
+    if builder.is_brief {
+        return builder.finish_briefly(next, appends).await;
+    }
     let deleted = (Status::Deleted, span.id_of_the_rest());
     let mut gone = Vec::from_iter(gone.iter().map(|live| builder.entry(deleted, live)));
     if let Some(before) = before {
         let old = &builder.old;
         removed =
             removed.iter().filter(|id| !matches!(old.dead.get(id), Some(Dead::All))).collect();
-        for live in before.log_view().files_by_id(&removed).await? {
+        for live in bundles::files_shown(before, &removed, &old.bundles).await? {
             let place = builder.place(&live, &old.copies);
             gone.push(Entry::data(deleted, place, &live.file, now));
         }
@@ -175,46 +207,23 @@ pub async fn mirror(
     builder.finish(next, appends, gone).await
 }
 
-/// The copies of the live files and of the appended. `known` is a mirror whose copies still do, with
-/// its files.
-async fn find_copies(
-    view: &TableView,
-    day: u64,
-    known: Option<(&Mirror, &IdSet)>,
-    live: &IdSet,
-    appends: &mut Appends,
-) -> Result<Copies> {
-    let (mut copies, mut unseen) = (Copies::new(), live.clone());
-    if let Some((old, was_live)) = known {
-        unseen -= was_live;
-        copies.extend(old.copies.clone().into_iter().filter(|(id, _)| live.contains(*id)));
-        // They are looked for again each day, in case the cache was emptied.
-        if old.day != day {
-            unseen.extend(std::mem::take(&mut copies).into_keys());
-        }
-    }
-    copies.extend(copies::of_live(view, &unseen).await?);
-    // A file that has left the table is no reason to refuse the whole load.
-    let gone = Vec::from_iter(appends.known().iter().filter(|it| !live.contains(it.id)).cloned());
-    match copies::of_files(view, &gone).await {
-        Ok(more) => copies.extend(more),
-        Err(_) => appends.files = None,
-    }
-    Ok(copies)
-}
-
 fn oldest_import(files: &[LiveFile]) -> Option<u32> {
     let imports = files.iter().filter(|live| matches!(live.file.location, Location::Imported(_)));
     imports.map(|live| live.file.revision).min()
 }
 
-/// The ids of the live files and of the rows that are dead or superseded.
-async fn contents(view: Option<&TableView>) -> Result<(IdSet, IdSet)> {
-    let Some(view) = view else { return Ok(Default::default()) };
-    let (log, every_row) = (view.log_view(), [0..=RowId::MAX]);
-    let (files, dead, superseded) =
-        try_join!(log.ids(), log.dead_rows(&every_row), view.superseded_rows())?;
-    Ok((files, dead | superseded))
+async fn ids(view: Option<&TableView>) -> Result<IdSet> {
+    let Some(view) = view else { return Ok(IdSet::new()) };
+    Ok(view.log_view().ids().await?)
+}
+
+/// The ids of the rows that are dead or superseded.
+async fn dead_rows(view: Option<&TableView>) -> Result<IdSet> {
+    let Some(view) = view else { return Ok(IdSet::new()) };
+    let every_row = [0..=RowId::MAX];
+    let (dead, superseded) =
+        try_join!(view.log_view().dead_rows(&every_row), view.superseded_rows())?;
+    Ok(dead | superseded)
 }
 
 impl Builder {
@@ -249,7 +258,7 @@ impl Builder {
 
     /// `old` is the chunk that had exactly these files, if one did.
     async fn chunk(&self, ids: IdSet, old: Option<&Chunk>) -> Result<Built> {
-        let files = self.view.log_view().files_by_id(&ids).await?;
+        let files = bundles::files_shown(&self.view, &ids, &self.bundles).await?;
         let dead = try_join_all(files.iter().map(|live| self.dead_of(live))).await?;
         let (mut shown, mut deletes, mut emptied) = (Vec::new(), Vec::new(), Vec::new());
         for (live, dead) in files.iter().zip(&dead) {
@@ -297,9 +306,7 @@ impl Builder {
         }
         let _turn = self.turns.acquire().await;
         let mut version = self.version();
-        if !self.added.contains(live.id)
-            && !self.stored_ids.holds_any(&self.view, live, &self.changed).await?
-        {
+        if !self.added.contains(live.id) && !self.holds_any(live, &self.changed).await? {
             match self.old.dead.get(&live.id) {
                 Some(Dead::Some(old)) if self.old.day != self.day || !self.old.names_shown_keys => {
                     version = old.version
@@ -307,16 +314,25 @@ impl Builder {
                 old => return Ok(old.cloned()),
             }
         }
-        if !self.stored_ids.holds_any(&self.view, live, &self.dead).await? {
+        if !self.holds_any(live, &self.dead).await? {
             return Ok(None);
         }
-        let Some(positions) = positions(&self.view, live, &self.dead).await? else {
-            return Ok(Some(Dead::All));
+        let positions = match self.bundles.get(&live.id) {
+            Some(bundle) => bundle.positions(&self.dead),
+            None => positions(&self.view, live, &self.dead).await?,
         };
+        let Some(positions) = positions else { return Ok(Some(Dead::All)) };
         let encoded = encode::delete_file(&self.path(live), &positions).map_err(invalid)?;
         let (key, bytes) = (self.new_key("deletes.parquet"), encoded.len() as u64);
         self.uploads.start(&key, encoded).await;
         Ok(Some(Dead::Some(DeleteFile { key, bytes, rows: positions.len() as u64, version })))
+    }
+
+    async fn holds_any(&self, live: &LiveFile, rows: &IdSet) -> Result<bool> {
+        match self.bundles.get(&live.id) {
+            Some(bundle) => Ok(bundle.holds_any(rows)),
+            None => Ok(self.stored_ids.holds_any(&self.view, live, rows).await?),
+        }
     }
 
     async fn manifest(

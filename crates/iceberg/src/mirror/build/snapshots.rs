@@ -13,6 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{Builder, oldest_import};
 use crate::failure::{Failure, Result, invalid, unsupported};
 use crate::mirror::appends::Run;
+use crate::mirror::chunks::Chunk;
 use crate::mirror::encode::{self, Content, DeleteFile, Entry, Manifest, Status};
 use crate::mirror::history::{self, Operation, Snapshot, SnapshotId, Span, Totals};
 use crate::mirror::uploads::joined;
@@ -25,15 +26,17 @@ impl Builder {
         if self.appends.files.is_none() {
             return Ok(vec![self.snapshot(self.span.id_of_appends(), Operation::Append, None)]);
         }
-        let room = history::room_for_appends(&self.old.history);
-        let runs = self.appends.runs(room).into_iter();
-        try_join_all(runs.map(|run| self.list_run(run))).await
+        try_join_all(self.appends.runs.iter().map(|run| self.list_run(run.clone()))).await
     }
 
     async fn list_run(self: &Arc<Self>, Run { span, time, until, files }: Run) -> Result<Snapshot> {
-        let (id, end) = (span.id_of_appends(), files.end);
-        let oldest_import = oldest_import(&self.appends.known()[files.clone()]);
-        let may_widen = may_widen(self.view.definition(), &self.appends.known()[files.clone()]);
+        let (shown, end) = (&self.appends.known()[files.clone()], files.end);
+        let id = match shown.iter().any(|live| self.bundles.contains_key(&live.id)) {
+            true => span.id_of_bundled_appends(shown),
+            false => span.id_of_appends(),
+        };
+        let (oldest_import, may_widen) =
+            (oldest_import(shown), may_widen(self.view.definition(), shown));
         let snapshot = self.snapshot(id, Operation::Append, oldest_import);
         let snapshot = Snapshot { time, until, may_widen, ..snapshot };
         // Spark miscounts its place in a manifest that has other files beside the new ones.
@@ -65,33 +68,18 @@ impl Builder {
         appends: Vec<Snapshot>,
         gone: Vec<Entry>,
     ) -> Result<Mirror> {
-        let (lake, definition) = (self.view.table().lake(), self.view.definition());
-        let is_mapped = |oldest_import: Option<u32>| {
-            oldest_import.is_none_or(|revision| revision >= definition.reads_from_revision)
-        };
-        let oldest_import = next.chunks.iter().filter_map(|chunk| chunk.oldest_import).min();
-        if !is_mapped(oldest_import) {
-            return Err(unsupported(
-                "a column's name was reused after files were imported, and engines would misread them",
-            ));
-        }
+        let oldest_import = self.oldest_import_of(&next)?;
         let rest = self.span.id_of_the_rest();
         let gone = self.manifest(rest, Content::Data, gone).await;
         let dropped = self.manifest(rest, Content::Deletes, self.dropped_deletes(&next)).await;
-        let chunks = next.chunks.iter().flat_map(|chunk| chunk.data.iter().chain(&chunk.deletes));
-        let manifests = Vec::from_iter(chunks.chain(&gone).chain(&dropped));
+        let manifests = Vec::from_iter(manifests_of(&next.chunks).chain(&gone).chain(&dropped));
         let list_key = self.list(self.version(), &manifests).await;
 
         if self.version() > 0 {
             let bait = self.bait().await?;
             let list = self.list(self.version(), &[&manifests[..], &[&bait]].concat()).await;
             next.bait = Some((bait, list));
-            let listed = |id, operation| Snapshot {
-                list_key: Some(list_key.clone()),
-                // A stream from the commit's very time starts at the newest snapshot of that time.
-                time: self.view.timestamp() + Duration::from_millis(1),
-                ..self.snapshot(id, operation, oldest_import)
-            };
+            let listed = |id, operation| self.listed(id, operation, oldest_import, &list_key);
             let mut rest = self.appends.rest.map(|operation| listed(rest, operation));
             if let Some(rest) = &mut rest
                 && let Some(mark) = self.mark_of_restore().await?
@@ -101,14 +89,70 @@ impl Builder {
             }
             let totals = Some(totals(&manifests));
             let version = Snapshot { totals, ..listed(self.version(), Operation::Append) };
-            let new = appends.into_iter().chain(rest).chain([version]).collect();
-            let usable = |it: &Snapshot| {
-                let is_readable = self.keeps_history || it.version > self.span.after;
-                is_readable && it.day + 1 >= self.day && is_mapped(it.oldest_import)
-            };
-            let old = self.old.history.iter().map(|it| it.widened(&self.widened, definition));
-            next.history = history::extend(&Vec::from_iter(old), new, usable);
+            next.history = self.history(appends.into_iter().chain(rest).chain([version]).collect());
         }
+        self.store(next, list_key).await
+    }
+
+    /// The same for a brief mirror. It does not say what was added or removed between its versions.
+    pub(super) async fn finish_briefly(
+        &self,
+        mut next: Mirror,
+        mut snapshots: Vec<Snapshot>,
+    ) -> Result<Mirror> {
+        let oldest_import = self.oldest_import_of(&next)?;
+        let manifests = Vec::from_iter(manifests_of(&next.chunks));
+        let list_key = self.list(self.version(), &manifests).await;
+        if self.version() > 0 {
+            let version = self.listed(self.version(), Operation::Append, oldest_import, &list_key);
+            snapshots.push(Snapshot { totals: Some(totals(&manifests)), ..version });
+            next.history = history::shortened(self.history(snapshots));
+        }
+        self.store(next, list_key).await
+    }
+
+    fn oldest_import_of(&self, next: &Mirror) -> Result<Option<u32>> {
+        let oldest = next.chunks.iter().filter_map(|chunk| chunk.oldest_import).min();
+        self.is_mapped(oldest).then_some(oldest).ok_or_else(|| {
+            unsupported(
+                "a column's name was reused after files were imported, and engines would misread them",
+            )
+        })
+    }
+
+    fn is_mapped(&self, oldest_import: Option<u32>) -> bool {
+        oldest_import.is_none_or(|revision| revision >= self.view.definition().reads_from_revision)
+    }
+
+    /// A snapshot that has all the version's rows.
+    fn listed(
+        &self,
+        id: SnapshotId,
+        operation: Operation,
+        oldest_import: Option<u32>,
+        list_key: &str,
+    ) -> Snapshot {
+        Snapshot {
+            list_key: Some(list_key.to_owned()),
+            // A stream from the commit's very time starts at the newest snapshot of that time.
+            time: self.view.timestamp() + Duration::from_millis(1),
+            ..self.snapshot(id, operation, oldest_import)
+        }
+    }
+
+    /// The old mirror's snapshots that engines can still read, and then these.
+    fn history(&self, new: Vec<Snapshot>) -> Vec<Snapshot> {
+        let usable = |it: &Snapshot| {
+            let is_readable = self.keeps_history || it.version > self.span.after;
+            is_readable && it.day + 1 >= self.day && self.is_mapped(it.oldest_import)
+        };
+        let definition = self.view.definition();
+        let old = self.old.history.iter().map(|it| it.widened(&self.widened, definition));
+        history::extend(&Vec::from_iter(old), new, usable)
+    }
+
+    /// Stores the metadata of a mirror that has its history, and waits for all the puts.
+    async fn store(&self, mut next: Mirror, list_key: String) -> Result<Mirror> {
         let is_used = |id| next.history.iter().any(|snapshot| snapshot.revision == id);
         let schemas = self.old.schemas.iter().filter(|schema| is_used(schema.schema_id));
         let schemas = BTreeMap::from_iter(schemas.chain([&self.schema]).map(|s| (s.schema_id, s)));
@@ -118,7 +162,7 @@ impl Builder {
         let (metadata_key, metadata) = (self.new_key("metadata.json"), metadata.to_string());
         self.uploads.start(&metadata_key, metadata.into_bytes()).await;
         self.check_in_time(self.uploads.finish().await?).await?;
-        let (lake_uri, version) = (lake.uri().to_owned(), self.version());
+        let (lake_uri, version) = (self.view.table().lake().uri().to_owned(), self.version());
         Ok(Mirror {
             lake_uri,
             version,
@@ -127,6 +171,7 @@ impl Builder {
             metadata_key,
             list_key,
             names_shown_keys: true,
+            is_brief: self.is_brief,
             ..next
         })
     }
@@ -240,6 +285,10 @@ impl Builder {
         self.uploads.start(&key, list).await;
         key
     }
+}
+
+fn manifests_of(chunks: &[Chunk]) -> impl Iterator<Item = &Manifest> {
+    chunks.iter().flat_map(|chunk| chunk.data.iter().chain(&chunk.deletes))
 }
 
 fn may_widen(definition: &Definition, files: &[LiveFile]) -> Vec<ColumnId> {
