@@ -32,9 +32,17 @@ impl Listing {
     /// The files of an area that began within `stamps`.
     pub fn stamped(log: LogId, area: Area, stamps: Range<Time>) -> Self {
         let name = |stamp: Time| format!("{:016x}", stamp.0.max(0));
+        Self::of_area(log, area, name(stamps.start)..name(stamps.end))
+    }
+
+    /// The hexadecimal names in an area that sort after those of all files from before the year 2112.
+    pub fn past_the_stamps(log: LogId, area: Area) -> Self {
+        Self::of_area(log, area, "001".to_owned().."g".to_owned())
+    }
+
+    fn of_area(log: LogId, area: Area, names: Range<String>) -> Self {
         let first_shard = layout::shard(log, area, 0);
-        let folder = first_shard.strip_suffix("0/").unwrap_or(&first_shard);
-        Self::sharded(folder.to_owned(), name(stamps.start)..name(stamps.end))
+        Self::sharded(first_shard.strip_suffix("0/").unwrap_or(&first_shard).to_owned(), names)
     }
 
     /// The segments up to and including a position.

@@ -63,6 +63,7 @@ impl Sweep<'_> {
         };
         self.delete_listed(Kind::Orphan, Listing::stamped(log, Area::Data, stamps), is_garbage)
             .await?;
+        self.delete_stray_uploads(unused.before).await?;
         self.delete_uploads(round, unused.before, |key| unused.is_referenced(key)).await
     }
 

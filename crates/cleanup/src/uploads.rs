@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ledgerline_bucket::{Hedging, Listed};
 use ledgerline_format::codec;
-use ledgerline_format::layout::{self, Load};
+use ledgerline_format::layout::{self, Area, Load};
 use ledgerline_format::{Result, Time};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,15 @@ struct Sightings {
 codec::kinds!(b'o' => Sightings);
 
 impl Sweep<'_> {
+    /// DuckDB puts its delete files beside the data files, under random names. No version lists one, and
+    /// they hold no values. So the one in 4,096 whose name sorts among the data files' may stay.
+    pub async fn delete_stray_uploads(&mut self, before: Time) -> Result<()> {
+        let listing = Listing::past_the_stamps(self.log.id(), Area::Data);
+        let is_stray =
+            |key: &str, modified| key.ends_with("-deletes.parquet") && modified < before - SKEW;
+        self.delete_listed(Kind::Orphan, listing, is_stray).await
+    }
+
     /// Deletes those that began `before` a time, but for any that a version has.
     pub async fn delete_uploads(
         &mut self,

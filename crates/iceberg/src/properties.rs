@@ -40,10 +40,12 @@ const FIXED: [(&str, &str); 7] = [
     ("commit.manifest-merge.enabled", "false"),
     ("write.format.default", "parquet"),
     ("write.object-storage.enabled", "false"),
-    ("write.delete.mode", "copy-on-write"),
-    ("write.update.mode", "copy-on-write"),
-    ("write.merge.mode", "copy-on-write"),
+    (MODES[0], "copy-on-write"),
+    (MODES[1], "copy-on-write"),
+    (MODES[2], "copy-on-write"),
 ];
+/// How engines change rows. Trino always writes position deletes.
+pub const MODES: [&str; 3] = ["write.delete.mode", "write.update.mode", "write.merge.mode"];
 
 /// Shown for a table with a key, unless it sets its own. An engine sends an append that has lost a
 /// key again and again, in vain. Only a conflict tells it what happened, and it retries any conflict.

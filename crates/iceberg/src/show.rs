@@ -67,7 +67,7 @@ impl Catalog {
         })
     }
 
-    async fn view(&self, name: &str, when: &When) -> Result<TableView> {
+    pub async fn view(&self, name: &str, when: &When) -> Result<TableView> {
         let lake = &self.lake;
         match when {
             When::At(target) => {

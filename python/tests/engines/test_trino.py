@@ -8,7 +8,18 @@ import pytest
 from conftest import SCHEMA, ids, rows
 from gateway import gateway
 
-from engines import JVM, ROOT, TOKEN, Engine, EngineError, by_id, is_load_or_commit, racing, whole
+from engines import (
+    JVM,
+    ROOT,
+    TOKEN,
+    Engine,
+    EngineError,
+    by_id,
+    is_load_or_commit,
+    racing,
+    row_changes,
+    whole,
+)
 
 pytestmark = [pytest.mark.engines, pytest.mark.timeout(900)]
 
@@ -77,6 +88,19 @@ def test_a_query_sees_all_of_a_transaction_or_none(catalog, tmp_path):
         whole.check_each_moment(trino, catalog.lake, meddler)
         whole.check_queries_in_turn(trino, catalog.lake)
         whole.check_beside_a_stream(trino, catalog.lake)
+
+
+def test_changes_of_rows_match_a_model_beside_rivals(catalog, tmp_path):
+    with row_changes.rivalled(catalog) as rivals, start_trino(catalog, tmp_path) as trino:
+        for options in {"key": ["id"]}, {}, {"key": ["id"], "partition_by": ["depot"]}:
+            row_changes.check_against_a_model(trino, catalog, rivals, 2, **options)
+
+
+def test_a_change_of_rows_is_refused_for_each_true_conflict(catalog, tmp_path):
+    with row_changes.rivalled(catalog) as rivals, start_trino(catalog, tmp_path) as trino:
+        row_changes.check_true_conflicts(trino, catalog.lake, rivals)
+        row_changes.check_keys(trino, catalog.lake)
+        row_changes.check_a_row_that_is_superseded_stays_so(trino, catalog.lake)
 
 
 def test_a_query_with_no_name_is_refused(catalog, tmp_path):
@@ -159,13 +183,12 @@ def test_an_insert_beside_a_change_of_columns_puts_no_value_in_another(catalog, 
         gateway(catalog.url, meddle) as catalog.url,
         start_trino(catalog, tmp_path) as trino,
     ):
-        for turn, expected in (2, []), (3, [{"b": 2, "c": None}]):
+        for turn in 2, 3:
             schema = pa.schema({"a": pa.int64(), "b": pa.int64()})
             table = catalog.lake.create_table(f"t{turn}", schema)
             requests.clear()
-            with contextlib.suppress(EngineError):
-                trino.sql(f"INSERT INTO t{turn} (a, b) VALUES (1, 2)")
-            assert table.scan().to_arrow().to_pylist() == expected
+            trino.sql(f"INSERT INTO t{turn} (a, b) VALUES (1, 2)")
+            assert table.scan().to_arrow().to_pylist() == [{"b": 2, "c": None}]
 
 
 def test_names_that_differ_only_in_case_keep_their_values(catalog, tmp_path):

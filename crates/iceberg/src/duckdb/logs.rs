@@ -13,7 +13,6 @@ use crate::mirror::Served;
 use crate::mirror::history::SnapshotId;
 use crate::mirror::metadata::{Metadata, SIGNPOST, id_of_twin, withhold_lists};
 use crate::mirror::twins::{Twin, Twins};
-use crate::properties::RETRIES;
 
 const YEAR_9999_MS: i64 = 253_370_764_800_000;
 const LOG_IS_OFF: &str = "/this-query-might-see-a-transaction-in-one-table-and-not-in-another-so-set-\
@@ -106,13 +105,10 @@ pub fn log_metadata(metadata: &mut Value, files: Vec<(i64, String)>, twins: &Twi
 
 /// The file for a twin, given the metadata of the latest version.
 pub fn metadata_of_twin(served: &Served, latest: &Value, twin: &Twin) -> Value {
-    let mut metadata = match twin.version == served.version() {
+    match twin.version == served.version() {
         true => latest.clone(),
         false => older_metadata(served, latest, twin),
-    };
-    // A retry would send the same rows, and build on a snapshot that may be withheld.
-    metadata["properties"][RETRIES] = "0".into();
-    metadata
+    }
 }
 
 /// No time can be looked up in it.
@@ -122,6 +118,7 @@ fn older_metadata(served: &Served, latest: &Value, twin: &Twin) -> Value {
     let (schema, list) =
         (&latest["current-schema-id"], older.lake.uri().to_owned() + &twin.list_key);
     let mut metadata = older.render(&[], &[]);
+    served.steer_duckdb(&mut metadata);
     metadata["schemas"] = latest["schemas"].clone();
     metadata["snapshots"] = json!([older.signpost(), snapshot(id, version, 0, schema, &list)]);
     metadata["snapshot-log"] = json!([{"snapshot-id": SIGNPOST, "timestamp-ms": 0}]);

@@ -50,6 +50,7 @@ impl Catalog {
         self.mirrors.check_imports(&served).await?;
         let twins = self.mirrors.twins(&served, asked..=closed, connected, &earlier).await?;
         let mut response = served.response(Library::DuckDb);
+        served.steer_duckdb(&mut response["metadata"]);
         match is_duckdb_1(headers) {
             true => _ = logs::log_snapshots(&mut response["metadata"], &self.lake, &twins),
             false => log_metadata(&served, &mut response["metadata"], &twins).await?,

@@ -55,7 +55,7 @@ use self::rows::StoredIds;
 use self::twins::Transactions;
 use crate::client::Library;
 use crate::failure::{Failure, Result};
-use crate::properties::RETRY_ISOLATIONS;
+use crate::properties::{MODES, RETRIES, RETRY_ISOLATIONS};
 use crate::schema::Schema;
 
 pub const TABLES_REMEMBERED: NonZeroUsize = NonZeroUsize::new(256).unwrap();
@@ -231,6 +231,16 @@ impl Served {
             }
         }
         json!({"metadata-location": format!("{lake_uri}{metadata_key}"), "metadata": metadata})
+    }
+
+    /// Only for a load, since DuckDB sends back all the properties of a table that it has just created.
+    pub fn steer_duckdb(&self, metadata: &mut Value) {
+        // A retry would send the same rows, and build on a snapshot that it has not read.
+        metadata["properties"][RETRIES] = "0".into();
+        // It puts a delete file beside its data file, which for an import is somebody else's folder.
+        if self.mirror.chunks.iter().all(|chunk| chunk.oldest_import.is_none()) {
+            MODES.into_iter().for_each(|key| metadata["properties"][key] = "merge-on-read".into());
+        }
     }
 
     pub fn view(&self) -> &TableView {

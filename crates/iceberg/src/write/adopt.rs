@@ -24,7 +24,8 @@ const DISCARD_WITHIN: Duration = Duration::from_secs(5);
 pub struct Upload {
     /// Within the table's location.
     pub path: String,
-    pub key: String,
+    pub uri: String,
+    key: String,
     /// None if the engine did not write where it was told to.
     pub load: Option<Load>,
     pub file: DataFile,
@@ -65,16 +66,19 @@ impl Folder<'_> {
         if !are_numbered(schema.fields(), shape.definition().next_column) {
             return Err(invalid(format!("{uri} has a column with no field id of this table")));
         }
-        Ok(Upload { path, load: Load::of(&key), key, file, is_appended })
+        Ok(Upload { path, uri: uri.to_owned(), load: Load::of(&key), key, file, is_appended })
     }
 
+    /// Their rows' ids count up from 0.
     pub fn read<'a>(
         self,
         reader: Reader,
         uploads: impl IntoIterator<Item = &'a Upload>,
     ) -> Batches {
+        let mut first_row = 0;
         let sources = uploads.into_iter().map(|Upload { file, .. }| {
-            let live = LiveFile { id: 0, first_row: 0, file: file.clone() };
+            let live = LiveFile { id: 0, first_row, file: file.clone() };
+            first_row = first_row.saturating_add(file.rows);
             Ok((live, self.lake.source(self.table, &file.location)?))
         });
         reader.read(stream::iter(Vec::from_iter(sources)))
@@ -94,11 +98,14 @@ impl Folder<'_> {
     }
 }
 
-/// Deletes uploads whose copies are saved. Cleanup takes any that stay.
-pub async fn discard(lake: &Lake, uploads: Vec<Upload>) {
+/// The keys of the uploads that may be deleted once their copies are saved.
+pub fn litter(uploads: &[Upload]) -> Vec<String> {
     // No version lists a file in a load's folder. In an older lake, one may list a file elsewhere.
-    let ours = uploads.into_iter().filter(|upload| upload.load.is_some());
-    let keys = Vec::from_iter(ours.map(|upload| upload.key));
+    uploads.iter().filter(|upload| upload.load.is_some()).map(|upload| upload.key.clone()).collect()
+}
+
+/// Cleanup takes any that stay.
+pub async fn discard(lake: &Lake, keys: Vec<String>) {
     if !keys.is_empty() {
         let _ = tokio::time::timeout(DISCARD_WITHIN, lake.logs().objects().delete(&keys)).await;
     }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline::{Lake, TableId, TableView};
 use ledgerline_bucket::Hedging;
@@ -16,6 +17,7 @@ use crate::mirror::bait;
 pub const READS_AT_ONCE: usize = 32;
 const LONGEST_MANIFEST_BYTES: u64 = 64 << 20;
 const DATA: i32 = 0;
+const POSITION_DELETES: i32 = 1;
 const ADDED: i32 = 1;
 const DELETED: i32 = 2;
 
@@ -44,6 +46,8 @@ struct File {
     file_path: String,
     file_size_in_bytes: u64,
     record_count: i64,
+    #[serde(default)]
+    referenced_data_file: Option<String>,
 }
 
 /// What some entries add to a table's live rows.
@@ -59,6 +63,10 @@ pub struct FileEdit {
     /// Those that an `append` added. In PyIceberg's other snapshots, files hold copies of old rows.
     pub appended: BTreeSet<String>,
     pub removed: BTreeSet<String>,
+    /// Those that one of them added and a later one removed.
+    pub withdrawn: BTreeSet<String>,
+    /// Their files of position deletes.
+    pub deletes: BTreeSet<String>,
     /// How many live rows the last snapshot lists, plus those removed, less those added.
     listed_before: i128,
     /// Whether they remove [the bait](crate::mirror::bait), which counts in none of the above.
@@ -69,6 +77,13 @@ impl FileEdit {
     /// Whether it is a delete or an overwrite of PyIceberg's that found no row.
     pub fn matched_nothing(&self) -> bool {
         self.takes_bait && self.removed.is_empty()
+    }
+
+    /// For a commit that also creates or alters its table.
+    pub fn check_has_no_deletes(&self) -> Result<()> {
+        let refusal =
+            || unsupported("create or alter a table in one commit, and change its rows in another");
+        self.deletes.is_empty().then_some(()).ok_or_else(refusal)
     }
 
     /// It goes by rows, since servers may show one version in different files.
@@ -90,6 +105,7 @@ pub struct Folder<'a> {
 impl Folder<'_> {
     pub async fn edit(self, snapshots: &[NewSnapshot]) -> Result<FileEdit> {
         let (mut edit, mut listed, mut gained) = (FileEdit::default(), 0, 0);
+        let mut uncovered = Vec::new();
         let is_bait = |uri: &str| bait::is_named_by(self.lake, self.table, uri);
         for snapshot in snapshots {
             let list: Vec<Manifest> = self.records(&snapshot.manifest_list).await?;
@@ -112,31 +128,49 @@ impl Folder<'_> {
                         edit.appended.extend(snapshot.is_append().then(|| file.file_path.clone()));
                         edit.added.insert(file.file_path, file.file_size_in_bytes);
                     }
+                    (ADDED, POSITION_DELETES) => _ = edit.deletes.insert(file.file_path),
                     (ADDED, _) => {
-                        return Err(unsupported("delete files cannot be added: use copy-on-write"));
+                        return Err(unsupported("rows can be deleted only by their positions"));
                     }
                     (DELETED, DATA) if is_bait(&file.file_path) => edit.takes_bait = true,
-                    (DELETED, DATA) if edit.added.remove(&file.file_path).is_none() => {
-                        edit.removed.insert(file.file_path);
+                    (DELETED, DATA) => match edit.added.remove(&file.file_path) {
+                        Some(_) => _ = edit.withdrawn.insert(file.file_path),
+                        None => _ = edit.removed.insert(file.file_path),
+                    },
+                    (DELETED, _) if !edit.deletes.remove(&file.file_path) => {
+                        uncovered.push(file.referenced_data_file);
                     }
                     _ => {}
                 }
             }
         }
+        if uncovered.into_iter().flatten().any(|uri| !edit.removed.contains(&uri)) {
+            return Err(unsupported(
+                "a delete file goes only with its data file: restore a version instead",
+            ));
+        }
         edit.listed_before = listed - gained;
         Ok(edit)
     }
 
-    async fn records<T: DeserializeOwned>(self, uri: &str) -> Result<Vec<T>> {
+    pub fn key_of(self, uri: &str) -> Result<String> {
         let home = format!("{}/", layout::home(self.table.into()));
-        let path = within(uri, &format!("{}{home}", self.lake.uri()))?;
-        let (objects, one_byte_too_many) =
-            (self.lake.logs().objects(), 0..LONGEST_MANIFEST_BYTES + 1);
-        let object = objects.get(&(home + path), Some(one_byte_too_many), Hedging::Normal).await?;
+        Ok(format!("{home}{}", within(uri, &format!("{}{home}", self.lake.uri()))?))
+    }
+
+    pub async fn whole(self, uri: &str, most_bytes: u64) -> Result<Bytes> {
+        let (objects, one_byte_too_many) = (self.lake.logs().objects(), 0..most_bytes + 1);
+        let object =
+            objects.get(&self.key_of(uri)?, Some(one_byte_too_many), Hedging::Normal).await?;
         let bytes = object.ok_or_else(|| invalid(format!("{uri} is missing")))?.bytes;
-        if bytes.len() as u64 > LONGEST_MANIFEST_BYTES {
+        if bytes.len() as u64 > most_bytes {
             return Err(invalid(format!("{uri} is too long")));
         }
+        Ok(bytes)
+    }
+
+    async fn records<T: DeserializeOwned>(self, uri: &str) -> Result<Vec<T>> {
+        let bytes = self.whole(uri, LONGEST_MANIFEST_BYTES).await?;
         let decode = || -> apache_avro::AvroResult<_> {
             let records = apache_avro::Reader::new(&bytes[..])?;
             records.map(|record| apache_avro::from_value(&record?)).collect()

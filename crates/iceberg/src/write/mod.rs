@@ -10,11 +10,13 @@ mod keyless;
 mod named;
 mod nulls;
 mod plan;
+mod positions;
 pub mod protocol;
 mod range;
 mod repeat;
 mod required;
 mod rewrite;
+mod rows;
 mod save;
 mod seen;
 mod summary;
@@ -22,16 +24,16 @@ mod wish;
 
 use std::sync::Arc;
 
-use futures::TryFutureExt;
 use futures::future::{OptionFuture, try_join_all};
-use ledgerline::{Error, Operation, Reason, Table, TableId, TableView, Target};
+use futures::{TryFutureExt, join, try_join};
+use ledgerline::{Error, Operation, Reason, Table, TableId, TableView, Target, Version};
 use ledgerline_commit::Edit;
 use ledgerline_data::Shape;
-use ledgerline_format::{Basis, Change, DataFile, Definition, FileName, Filter, layout};
+use ledgerline_format::{Basis, Change, Definition, FileName, Filter, layout};
 use serde_json::{Value, json};
 
 use self::adopt::{Adopted, Upload};
-use self::files::Folder;
+use self::files::{FileEdit, Folder};
 use self::insert::Insert;
 use self::intent::{Intent, MERGE_INSERTS};
 use self::keyless::Doubt;
@@ -47,6 +49,7 @@ use crate::client::{Client, Library};
 use crate::failure::{Failure, Result, invalid, unsupported};
 use crate::mirror::metadata::{self, Metadata};
 use crate::mirror::{Served, metadata_of};
+use crate::names::NOW;
 use crate::properties;
 use crate::schema::Schema;
 
@@ -54,20 +57,22 @@ use crate::schema::Schema;
 const MOST_REBASES: usize = 4;
 
 type Sender = (Library, Option<Client>);
+/// A table that has had a commit, and that commit's litter.
+type Saved = (TableId, Vec<String>);
 
 /// What a request does to a table.
 struct Prepared {
     edit: Edit,
-    /// The engine's files, which the edit has copies of.
-    uploads: Vec<Upload>,
+    /// The keys of the engine's files, which the edit does not need.
+    litter: Vec<String>,
     insert: Option<Insert>,
     doubt: Option<Doubt>,
     required: Option<Required>,
 }
 
 impl Prepared {
-    fn new(table: &Table, change: Change, basis: Option<Basis>, uploads: Vec<Upload>) -> Self {
-        let mut prepared = Self { uploads, ..Self::unchanged(table, basis) };
+    fn new(table: &Table, change: Change, basis: Option<Basis>, uploads: &[Upload]) -> Self {
+        let mut prepared = Self { litter: adopt::litter(uploads), ..Self::unchanged(table, basis) };
         prepared.edit.change = Some(Arc::new(change));
         prepared
     }
@@ -75,7 +80,7 @@ impl Prepared {
     fn unchanged(table: &Table, basis: Option<Basis>) -> Self {
         Self {
             edit: Edit { table: table.id(), name: table.name().to_owned(), change: None, basis },
-            uploads: Vec::new(),
+            litter: Vec::new(),
             insert: None,
             doubt: None,
             required: None,
@@ -104,7 +109,7 @@ impl Prepared {
         change: Change,
         basis: Basis,
         (insert, doubt): (Option<Insert>, Option<Doubt>),
-        uploads: Vec<Upload>,
+        uploads: &[Upload],
     ) -> Result<Self> {
         let table = now.table();
         let Some(insert) = insert else {
@@ -131,13 +136,14 @@ impl Prepared {
 
 fn alter(table: &Table, definition: Option<Arc<Definition>>) -> Option<Prepared> {
     let alter = Change { operation: Operation::Alter, definition, ..Change::default() };
-    alter.definition.is_some().then(|| Prepared::new(table, alter, None, Vec::new()))
+    alter.definition.is_some().then(|| Prepared::new(table, alter, None, &[]))
 }
 
 /// The version that a request's snapshots were built on.
 async fn parent_of(now: &TableView, wish: &Wish) -> Result<TableView> {
-    match wish.parent(now.table().id())? {
-        parent if parent <= now.version() => Ok(now.table().view(Target::Version(parent)).await?),
+    match metadata::version_shown(wish.parent(now.table().id())?) {
+        parent if parent == now.version() => Ok(now.clone()),
+        parent if parent < now.version() => Ok(now.table().view(Target::Version(parent)).await?),
         parent => Err(Failure::Outdated(format!("the snapshot {parent} is no version"))),
     }
 }
@@ -189,13 +195,14 @@ impl Catalog {
                 required::check_of_no_table(&request.requirements)?;
                 return self.finish_creating(name, Wish::new(request.updates)?, sender.0).await;
             }
-            let table = self.lake.table(name).await?;
-            let edit = self.edit(&table, request, sender).await.map_err(Failure::of_commit)?;
-            self.finish(Vec::from_iter(edit)).await?;
-            Ok(table.id())
+            let now = self.view(name, &NOW).await?;
+            let edit = self.edit(&now, request, sender).await.map_err(Failure::of_commit)?;
+            Ok((now.table().id(), self.finish(Vec::from_iter(edit)).await?))
         };
-        let table = commit.or_else(|failure| self.saved_before(identity, failure)).await?;
-        self.after_commit(&self.lake.table_by_id(table, name), sender).await
+        let repeat = |failure| self.saved_before(identity, failure).map_ok(|it| (it, Vec::new()));
+        let (table, litter) = commit.or_else(repeat).await?;
+        let table = self.lake.table_by_id(table, name);
+        join!(self.after_commit(&table, sender), adopt::discard(&self.lake, litter)).0
     }
 
     /// Commits to all of several tables, or to none.
@@ -203,17 +210,19 @@ impl Catalog {
         let identity = requests.iter().find_map(|request| Identity::of(&self.lake, request));
         let edits = requests.into_iter().map(|request| async move {
             let name = request.identifier.as_ref().ok_or_else(|| invalid("a table is unnamed"))?;
-            self.edit(&self.lake.table(&name.writable()?).await?, request, sender).await
+            self.edit(&self.view(&name.writable()?, &NOW).await?, request, sender).await
         });
         let commit = async {
             let edits = try_join_all(edits).await.map_err(Failure::of_commit)?;
-            self.finish(edits.into_iter().flatten().collect()).await
+            let litter = self.finish(edits.into_iter().flatten().collect()).await?;
+            adopt::discard(&self.lake, litter).await;
+            Ok(())
         };
         commit.or_else(|failure| self.saved_before(identity, failure).map_ok(drop)).await
     }
 
     /// CREATE TABLE AS.
-    async fn finish_creating(&self, name: &str, wish: Wish, library: Library) -> Result<TableId> {
+    async fn finish_creating(&self, name: &str, wish: Wish, library: Library) -> Result<Saved> {
         let id = wish.uuid.as_deref().and_then(metadata::table_of_uuid);
         let (id, schema) = id.zip(wish.schema.as_ref()).ok_or_else(|| invalid("stage it first"))?;
         let definition = define::create(schema, None, wish.order.as_ref(), &wish.set)?;
@@ -225,14 +234,14 @@ impl Catalog {
         properties::check(&wish.set, &metadata.properties(), true)?;
         let folder = Folder { lake, table: id };
         let shape = Shape::new(Arc::new(definition.clone()));
-        let uploads = folder.uploads(&shape, &folder.edit(&wish.snapshots).await?).await?;
+        let edit = folder.edit(&wish.snapshots).await?;
+        edit.check_has_no_deletes()?;
+        let uploads = folder.uploads(&shape, &edit).await?;
         empty_lists::check(folder, &shape, &wish, &uploads, library).await?;
-        let rows = self.append_of(&wish, &uploads, folder.adopt(&shape, &uploads).await?.files)?;
+        let rows = folder.adopt(&shape, &uploads).await?.files;
+        let rows = self.identified(&wish, &uploads, rows.into())?;
         match self.lake.writer().create_table_at(id, name, definition, rows).await {
-            Ok(_) => {
-                adopt::discard(&self.lake, uploads).await;
-                Ok(id)
-            }
+            Ok(_) => Ok((id, adopt::litter(&uploads))),
             // The id has its table, so this is a repeat, though perhaps with no snapshot to show it.
             Err(error @ Error::Conflict { .. }) => Err(Failure::Unknown(error.to_string())),
             Err(error) => Err(error.into()),
@@ -242,23 +251,23 @@ impl Catalog {
     /// None if the request neither changes nor requires anything.
     async fn edit(
         &self,
-        table: &Table,
+        now: &TableView,
         request: CommitTable,
         sender: Sender,
     ) -> Result<Option<Prepared>> {
-        let (mut wish, now) = (Wish::new(request.updates)?, table.view(Target::Latest).await?);
+        let (mut wish, table) = (Wish::new(request.updates)?, now.table());
         let earlier = wish.earlier_revision(&request.requirements)?;
-        let required = Required::check(request.requirements, &wish, &now)?;
+        let required = Required::check(request.requirements, &wish, now)?;
         if let Some(revision) = earlier {
-            wish.schema = Some(self.earlier_schema(&now, revision, sender).await?);
+            wish.schema = Some(self.earlier_schema(now, revision, sender).await?);
         }
         wish.check_fits(&self.lake, table.id(), now.definition())?;
         let day = layout::cache_day(self.lake.logs().objects().now());
-        let shown = metadata_of(&now, day).properties();
+        let shown = metadata_of(now, day).properties();
         let definition = define::revise(now.definition(), &wish, &shown)?.map(Arc::new);
         let prepared = match wish.snapshots.is_empty() {
             true => alter(table, definition),
-            false => self.change_rows(&now, &wish, definition, sender).await?,
+            false => self.change_rows(now, &wish, definition, sender).await?,
         };
         Ok(match prepared {
             // The log judges a change against every later definition.
@@ -304,6 +313,7 @@ impl Catalog {
         let shape = Shape::new(definition.as_ref().unwrap_or(now.definition()).clone());
         let folder = Folder { lake: &self.lake, table: now.table().id() };
         let edit = folder.edit(&wish.snapshots).await?;
+        definition.as_ref().map_or(Ok(()), |_| edit.check_has_no_deletes())?;
         let intent = Intent::of(wish, &edit, &shape, self.lake.logs().objects().now())?;
         let uploads = folder.uploads(&shape, &edit).await?;
         seen::check_columns(now, wish, &uploads)?;
@@ -311,6 +321,11 @@ impl Catalog {
         let planned = plan::check_trino(now.table(), wish, &uploads, client).await?;
         self.check_order(now, wish, &uploads, client).await?;
         empty_lists::check(folder, &shape, wish, &uploads, library).await?;
+        // Its query may have found by either version that its keys were free.
+        let version = planned.map_or(seen.basis, |planned| planned.min(seen.basis));
+        if !edit.deletes.is_empty() {
+            return self.change_by_position(now, wish, (&edit, &uploads), version).await.map(Some);
+        }
         let Adopted { files, claims } = folder.adopt(&shape, &uploads).await?;
         if edit.takes_bait {
             let (parent, shape) = (&parent_of(now, wish).await?, &shape);
@@ -318,10 +333,8 @@ impl Catalog {
                 .check(wish)
                 .await?;
         }
-        let change = Change { definition, ..self.append_of(wish, &uploads, files)? };
+        let change = Change { definition, ..self.identified(wish, &uploads, files.into())? };
         let insert = Insert::of(now, &change, claims.clone());
-        // Its query may have found by either version that its keys were free.
-        let version = planned.map_or(seen.basis, |planned| planned.min(seen.basis));
         let is_in_doubt = Doubt::arises_in(now, &change)
             && self.may_upsert(wish, &intent, &uploads, client).await?;
         let doubt = is_in_doubt
@@ -333,7 +346,7 @@ impl Catalog {
                     library == Library::PyIceberg && wish.parent(folder.table)? == 0;
                 let basis =
                     Basis { version, read: may_overwrite.then_some(Filter::ALL), seen: None };
-                let append = Prepared::append(now, change, basis, (insert, doubt), uploads);
+                let append = Prepared::append(now, change, basis, (insert, doubt), &uploads);
                 return append.await.map(Some);
             }
             Intent::Edit if edit.matched_nothing() && uploads.is_empty() => {
@@ -357,7 +370,41 @@ impl Catalog {
         let loads = OptionFuture::from(loads).await.transpose()?;
         let seen = seen.knowing(client.zip(loads), wish, &edit);
         let (change, basis) = rewrite::rewrite((now, &parent), seen, &edit, claims, change).await?;
-        Ok(Some(Prepared { doubt, ..Prepared::new(now.table(), change, Some(basis), uploads) }))
+        Ok(Some(Prepared { doubt, ..Prepared::new(now.table(), change, Some(basis), &uploads) }))
+    }
+
+    /// A change that has position deletes. It rests on the oldest version that its engine may have read.
+    async fn change_by_position(
+        &self,
+        now: &TableView,
+        wish: &Wish,
+        (files, uploads): (&FileEdit, &[Upload]),
+        version: Version,
+    ) -> Result<Prepared> {
+        if wish.summaries(REPLACES).next().is_some() {
+            return Err(unsupported(format!("a commit with delete files takes no {REPLACES}")));
+        }
+        let folder = Folder { lake: &self.lake, table: now.table().id() };
+        let (parent, (positions, deletes)) =
+            try_join!(parent_of(now, wish), folder.positions(files))?;
+        let read = match version == parent.version() {
+            true => parent.clone(),
+            false => now.table().view(Target::Version(version)).await?,
+        };
+        let (mut edit, ()) = try_join!(
+            rows::edit(&read, files, uploads, positions),
+            files.check_leaves_out_nothing(&parent)
+        )?;
+        let change = Arc::unwrap_or_clone(edit.change.take().unwrap_or_default());
+        let change = self.identified(wish, uploads, change)?;
+        // A merge that inserts looks just like an update.
+        let is_in_doubt = Doubt::arises_in(now, &change) && !change.add.is_empty();
+        let mut prepared = Prepared::new(now.table(), change, edit.basis, uploads);
+        prepared.litter.extend(deletes);
+        Ok(Prepared {
+            doubt: is_in_doubt.then(|| Doubt::of(now, version, Filter::ALL)),
+            ..prepared
+        })
     }
 
     /// Whether the write may insert a row for want of having found it.
@@ -383,20 +430,21 @@ impl Catalog {
         }
     }
 
-    /// An append of `copies`, with all by which the log will know a repeat.
-    fn append_of(&self, wish: &Wish, uploads: &[Upload], copies: Vec<DataFile>) -> Result<Change> {
+    /// A change with all by which the log will know a repeat.
+    fn identified(&self, wish: &Wish, uploads: &[Upload], change: Change) -> Result<Change> {
         let now = self.lake.logs().objects().now();
         Ok(Change {
             token: wish.token()?,
             idempotency_key: wish.idempotency_key(&self.lake),
             spent: uploads.iter().map(|it| FileName::of_upload(&it.path, now)).collect(),
-            ..copies.into()
+            ..change
         })
     }
 
-    async fn finish(&self, mut prepared: Vec<Prepared>) -> Result<()> {
+    /// Saves them all, and gives their litter.
+    async fn finish(&self, mut prepared: Vec<Prepared>) -> Result<Vec<String>> {
         if prepared.iter().all(|it| it.edit.change.is_none()) {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let mut rebases = 0..MOST_REBASES;
         loop {
@@ -420,8 +468,7 @@ impl Catalog {
                 return Err(failure);
             }
         }
-        adopt::discard(&self.lake, prepared.into_iter().flat_map(|it| it.uploads).collect()).await;
-        Ok(())
+        Ok(prepared.into_iter().flat_map(|it| it.litter).collect())
     }
 
     async fn after_commit(&self, table: &Table, (library, client): Sender) -> Result<Served> {

@@ -1,0 +1,164 @@
+"""DuckDB's UPDATE, DELETE and MERGE. `make test-engines` runs these with 2.0 too."""
+
+import contextlib
+import os
+import time
+
+import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from conftest import SCHEMA, ids, rows, wait_until
+from gateway import gateway
+
+from engines import TOKEN, Catalog, EngineError, row_changes
+from engines.row_changes import UPDATE, contents, filled, rivalled
+
+
+class DuckDb:
+    def __init__(self, catalog):
+        self.db = catalog.duckdb(TOKEN)
+
+    def sql(self, text):
+        try:
+            return self.db.execute(text).fetchall()
+        except duckdb.Error as error:
+            raise EngineError(str(error)) from error
+
+
+@pytest.fixture
+def local(shared_cluster, folder):
+    with Catalog(str(folder)) as catalog:
+        yield catalog
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{"key": ["id"]}, {}, {"key": ["id"], "partition_by": ["depot"]}],
+    ids=["key", "no key", "partitions"],
+)
+def test_rows_match_a_model_beside_rivals(catalog, options):
+    with rivalled(catalog) as rivals:
+        row_changes.check_against_a_model(DuckDb(catalog), catalog, rivals, 1, **options)
+
+
+def test_each_true_conflict_is_refused(catalog):
+    with rivalled(catalog) as rivals:
+        row_changes.check_true_conflicts(DuckDb(catalog), catalog.lake, rivals)
+
+
+def test_a_key_stays_in_one_row(catalog):
+    row_changes.check_keys(DuckDb(catalog), catalog.lake)
+    row_changes.check_a_row_that_is_superseded_stays_so(DuckDb(catalog), catalog.lake)
+
+
+@pytest.mark.parametrize("loses", [False, True])
+def test_a_transaction_changes_its_own_rows_and_two_tables_or_neither(catalog, loses):
+    (one, a), (other, b) = filled(catalog.lake, key=["id"]), filled(catalog.lake)
+    before, engine = contents(one), DuckDb(catalog)
+    engine.sql(f"""BEGIN; INSERT INTO {a} VALUES (20, 'riga', 1), (21, 'riga', 2), (22, 'riga', 3);
+        UPDATE {a} SET kg = kg + 1 WHERE id IN (9, 21); UPDATE {a} SET kg = kg + 1 WHERE id = 9;
+        DELETE FROM {a} WHERE id = 20; DELETE FROM {b} WHERE id > 1""")
+    other.delete(f"id = {5 if loses else 0}")
+    with pytest.raises(EngineError) if loses else contextlib.nullcontext():
+        engine.sql("COMMIT")
+    changed = [*before[:9], (9, "oslo", 92.0), (21, "riga", 3.0), (22, "riga", 3.0)]
+    assert contents(one) == (before if loses else changed)
+    assert ids(other.scan()) == ([0, 1, 2, 3, 4, 6, 7, 8, 9] if loses else [1])
+
+
+def test_a_change_of_a_version_before_a_transaction_is_judged_against_it(catalog):
+    (one, a), (other, b) = filled(catalog.lake, key=["id"]), filled(catalog.lake)
+    for id, is_saved in (3, False), (8, True):
+        engine = DuckDb(catalog)
+        engine.sql(f"BEGIN; SELECT count(*) FROM {b}")
+        time.sleep(0.01)
+        with catalog.lake.transaction() as transaction:
+            transaction.table(one.name).update({"kg": "0"}, f"id = {id}")
+            transaction.table(other.name).append(rows(id))
+        with contextlib.nullcontext() if is_saved else pytest.raises(EngineError):
+            engine.sql(UPDATE.format(t=a) + "; COMMIT")
+    assert [kg for _, _, kg in contents(one)] == [0, 10, 20, 1, 41, 50, 60, 70, 0, 90]
+
+
+def test_a_change_is_saved_once_though_it_is_sent_twice_and_the_catalog_restarts(catalog):
+    table, name = filled(catalog.lake, key=["id"])
+    address = catalog.url.removeprefix("http://")
+
+    def repeat(method, path, forward):
+        if method == "POST":
+            catalog.__exit__()
+            catalog.start(address)
+            assert forward()[0] < 300
+        return forward()
+
+    with gateway(catalog.url, repeat) as catalog.url:
+        DuckDb(catalog).sql(UPDATE.format(t=name))
+    assert [kg for _, _, kg in contents(table)] == [0, 10, 20, 31, 41, 50, 60, 70, 80, 90]
+
+
+@pytest.mark.parametrize(
+    "spoil",
+    [
+        lambda path, pos: {"file_path": [path], "pos": [pos + 100]},
+        lambda path, pos: {"file_path": [path], "pos": [-1]},
+        lambda path, pos: {"file_path": [path], "pos": [0]},
+        lambda path, pos: {"file_path": [path], "pos": pa.array([None], pa.int64())},
+        lambda path, pos: {"file_path": [path + "x"], "pos": [pos]},
+        lambda path, pos: {"file_path": [path]},
+        lambda path, pos: None,
+    ],
+    ids=["beyond", "negative", "dead", "null", "no file", "no column", "no parquet"],
+)
+def test_a_delete_file_that_names_no_live_row_is_refused(catalog, spoil):
+    table, store = catalog.lake.create_table("t", SCHEMA), catalog.store()
+    table.append(rows(1, 2, 3))
+    table.delete("id = 1")
+
+    def delete_files():
+        return [it for it in row_changes.objects(catalog, table) if it.endswith("-deletes.parquet")]
+
+    def rewrite():
+        wait_until(delete_files)
+        [file] = delete_files()
+        [row] = pq.read_table(file, filesystem=store).to_pylist()
+        with store.open_output_stream(file) as out:
+            columns = spoil(row["file_path"], row["pos"])
+            pq.write_table(pa.table(columns), out) if columns else out.write(b"PAR1")
+
+    with rivalled(catalog) as rivals, pytest.raises(EngineError, match="_40[09]|HTTP.? 40[09]"):
+        rivals.last = rewrite
+        DuckDb(catalog).sql("DELETE FROM lake.default.t WHERE id = 2")
+    assert (ids(table.scan()), table.version()) == ([2, 3], 2)
+
+
+def test_nothing_is_written_beside_an_imported_file(catalog, tmp_path):
+    (old := tmp_path / "old").mkdir()
+    pq.write_table(rows(1, 2, 3), old / "0.parquet")
+    catalog.lake.import_files("t", old)
+    catalog.restart("--allow-imports", old)
+    table, delete = catalog.lake.table("t"), "DELETE FROM lake.default.t WHERE id = 1"
+    with pytest.raises(EngineError, match="merge-on-read"):
+        DuckDb(catalog).sql(delete)
+    assert (os.listdir(old), ids(table.scan())) == (["0.parquet"], [1, 2, 3])
+    table.delete("id = 3")
+    table.compact(effort="full")
+    DuckDb(catalog).sql(delete)
+    assert (os.listdir(old), ids(table.scan())) == (["0.parquet"], [2])
+
+
+def test_cleanup_takes_the_delete_files_of_a_transaction_that_never_ended(local, folder):
+    table = local.lake.create_table("t", SCHEMA, grace=1, retention=0.001)
+    table.commit(table.stage(rows(1, 2)))
+    engine = DuckDb(local)
+    engine.sql("BEGIN; DELETE FROM lake.default.t WHERE id = 1")
+    [file] = folder.glob("tables/*/data/*/*-deletes.parquet")
+    file = file.rename(file.with_name(f"a{file.name[1:]}"))
+    table.vacuum(full=True)
+    assert file.exists()
+    os.utime(file, (time.time() - 3600,) * 2)
+    for id in range(3, 6):
+        table.append(rows(id))
+        time.sleep(0.01)
+        table.vacuum(full=True)
+    assert (file.exists(), ids(table.scan())) == (False, [1, 2, 3, 4, 5])
