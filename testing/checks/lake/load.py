@@ -76,6 +76,7 @@ SIZES = {
     "crowd": (0, 0, "readers in one process of one thread, each with its own handle"),
     "crowd_reads": (20, 20, "their reads a second"),
     "engines": (0, 0, "writers through the Iceberg catalog, and as many readers"),
+    "row_changers": (0, 0, "DuckDBs beside those, which update, delete and merge"),
     "bulk": (0, 0, "keys that one more such writer rewrites in each commit"),
     "retention": (15, 40, "seconds, for half of the tables; the others have an hour"),
     "grace": (10, 30, "seconds, likewise"),
@@ -134,7 +135,9 @@ def offered(options):
 
 
 def faces(options):
-    return ["python"] + ["sql"] * bool(options.sql) + ["iceberg"] * bool(options.engines)
+    counts = {"sql": options.sql, "iceberg": options.engines}
+    counts |= {"duckdb": options.engines and options.row_changers}
+    return ["python"] + [face for face, count in counts.items() if count]
 
 
 def notes(options):
@@ -186,6 +189,10 @@ def cast(options, kind):
 
         counts = dict.fromkeys([iceberg.EngineWriter, iceberg.EngineAnalyst], options.engines)
         counts |= {iceberg.BulkWriter: int(options.bulk > 0), iceberg.Overwriter: options.directors}
+        if options.row_changers:
+            from .row_changers import RowChanger  # and only this DuckDB's extensions
+
+            counts[RowChanger] = options.row_changers
         return [(who, number) for who, count in counts.items() for number in range(count)]
     counts = _streams(options) | {
         actors.Merger: options.mergers,

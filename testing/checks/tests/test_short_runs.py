@@ -24,11 +24,14 @@ MEDDLED = "--keepers 1 --cold 1 --couriers 1 --historians 1 --doubters 2 --engin
 RACES = "--redoers 1 --flooders 1 --followers 1 --freeze 5"
 RACE_FAULTS = "kill_relay,freeze_relay,cut_off_relay,lost_replies,late_puts"
 OPENINGS = "--profile s3 --overtakers 1 --transactors 20 --freeze 5"
+ROWS = "--engines 1 --row-changers 3 --changers 1 --maintainers 1 --freeze 5"
+ROW_FAULTS = "kill_server,freeze_server,lost_answers,calls_twice"
 RUNS = {
     "store": f"{QUICK} --processes 2 --faults {STORE_FAULTS}",
     "store large": f"{QUICK} --processes 2 --large 0.3 --faults kill_node,kill_all_nodes",
     "lake": f"{QUICK} {SMALL} --changers 2 --faults {LAKE_FAULTS} {ZOMBIES}",
     "faces": f"{QUICK} {SMALL} {FACES} --faults {FACE_FAULTS}",
+    "rows": f"{QUICK} {SMALL} {ROWS} --faults {ROW_FAULTS}",
     "newcomers": f"{QUICK} {SMALL} --newcomers 1 --rivals 1 --faults {NEWCOMER_FAULTS}",
     "meddling": f"{QUICK} {SMALL} {MEDDLED} --faults meddling",
     "races": f"{QUICK} {SMALL} {RACES} --faults {RACE_FAULTS}",
