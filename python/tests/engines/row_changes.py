@@ -147,7 +147,7 @@ def check_true_conflicts(engine, lake, rivals):
                 left.append(contents(table))
 
             rivals.last = act
-            with pytest.raises(EngineError, match="(?i)conflict|409|CommitFailed"):
+            with pytest.raises(EngineError, match=r"(?i)conflict|409|CommitFailed"):
                 engine.sql(statement.format(t=name))
             assert [contents(table)] == left
 
@@ -155,7 +155,7 @@ def check_true_conflicts(engine, lake, rivals):
 def check_keys(engine, lake):
     table, name = filled(lake, key=["id"])
     before = contents(table)
-    with pytest.raises(EngineError, match="duplicate key|400"):
+    with pytest.raises(EngineError, match=r"duplicate key|400"):
         engine.sql(f"UPDATE {name} SET id = 5 WHERE id = 4")
     assert contents(table) == before
     engine.sql(f"UPDATE {name} SET id = 9 - id WHERE id IN (4, 5)")

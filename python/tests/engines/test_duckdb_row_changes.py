@@ -126,7 +126,7 @@ def test_a_delete_file_that_names_no_live_row_is_refused(catalog, spoil):
             columns = spoil(row["file_path"], row["pos"])
             pq.write_table(pa.table(columns), out) if columns else out.write(b"PAR1")
 
-    with rivalled(catalog) as rivals, pytest.raises(EngineError, match="_40[09]|HTTP.? 40[09]"):
+    with rivalled(catalog) as rivals, pytest.raises(EngineError, match=r"_40[09]|HTTP.? 40[09]"):
         rivals.last = rewrite
         DuckDb(catalog).sql("DELETE FROM lake.default.t WHERE id = 2")
     assert (ids(table.scan()), table.version()) == ([2, 3], 2)

@@ -1,7 +1,7 @@
 """Clients that change rows through the Iceberg REST catalog, with DuckDB's own SQL.
 
-DuckDB does not say which version it read. So each of its writes is replayed on the version just before
-its own, and any change of those rows that it overlooked shows as a wrong row.
+DuckDB does not say which version it read. So each of its writes is replayed on the version just
+before its own, and any change of those rows that it overlooked shows as a wrong row.
 """
 
 import random
