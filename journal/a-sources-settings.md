@@ -43,8 +43,8 @@ A Delta writer feature that is not known to be harmless counts as a rule, so the
 - **Backup, drop and undrop** carry the properties with the definition.
 - **Earlier releases' tables** get the properties at their next catch-up. At first no property meant no difference, so a dynamic overwrite could still delete other partitions there. Now each adoption also sets `adopted-settings`, and an adopted table that lacks it refuses dynamic overwrites.
   A flag in the stored adoption would have needed a second way for the user's word, and `upgrade` cannot set a property, since it gives no table a version.
-  At first their other writes went on, since a table that has been written to cannot catch up, and a refusal would have had no remedy but to compare settings by hand. That left rules ignored in silence.
-  Now such a table refuses every change of rows, and `adopt --settings-only` reads the settings of a table in any state. It is a flag of its own, because a catch-up that succeeded without its rows would mislead. A folder has no rules, so its table goes on.
+  Their other writes go on. A table that has been written to cannot catch up, so `adopt --settings-only` reads the settings of a table in any state. It is a flag of its own, because a catch-up that succeeded without its rows would mislead.
+  Refusing every change of rows until then was built (`e85b1554`) and taken back. That release's manual and warnings said that rules are not kept up, and the refusal would have stopped every stream into such a table at the upgrade, for a rule that few sources have.
   Cleanup goes on too, by the retention that the table has shown since it was adopted. To halt it would have halted erasure without a word, for history that the older release was already expiring.
 
 `python/tests/adopt/test_metadata.py` and `test_settings.py` hold the cases.

@@ -8,7 +8,7 @@ use futures::future::{BoxFuture, join_all, try_join_all};
 use ledgerline_format::{
     Action, Answer, Basis, Change, CommitId, Definition, Ending, Error, LogId, Mark, Naming,
     Operation, Proposal, Refusal, Request, Result, Ruling, TableId, Ticket, TxnId, Verdict, Write,
-    check_limits, check_write,
+    check_limits,
 };
 use ledgerline_log::check_name;
 use ledgerline_manifest::detach_large_sets;
@@ -72,33 +72,6 @@ impl Writer {
         match self.commit_naming(edits.clone(), None).await {
             Err(error) if edits.len() > 1 => self.unless_repeated(&edits, error).await,
             result => result,
-        }
-    }
-
-    /// Gives back an error that these edits met, unless it only shows that they were saved before.
-    pub async fn unless_repeated(&self, edits: &[Edit], error: Error) -> Result<Saved> {
-        // A caller may repeat a transaction that was saved, under a new request id. A table with its
-        // writer's name or its files recognises that, but any other refuses it for reasons of its
-        // own. The caller must not hear those, or it would take it for unsaved.
-        let is_named = edits.iter().flat_map(|edit| &edit.change).any(|it| it.token.is_some());
-        match error {
-            Error::Conflict { .. } => {}
-            Error::Expired(_) | Error::AlreadyExists(_) if is_named => {}
-            _ => return Err(error),
-        }
-        let heads =
-            edits.iter().map(async |edit| self.logs().settled(&self.logs().log(edit.table)).await);
-        let refusals = edits.iter().zip(try_join_all(heads).await?).map(|(edit, head)| {
-            check_write(&head.state, edit.change.as_deref(), edit.basis.as_ref()).err()
-        });
-        let telling = refusals
-            .enumerate()
-            .filter_map(|(index, refusal)| Some((index, refusal?)))
-            .filter(|(_, refusal)| !matches!(refusal, Refusal::Conflict(..)))
-            .min_by_key(|(_, refusal)| !matches!(refusal, Refusal::Replayed(..)));
-        match telling {
-            Some((index, refusal)) => self.refused(edits, index, refusal).await,
-            None => Err(error),
         }
     }
 
@@ -308,7 +281,7 @@ impl Writer {
     }
 
     /// What the caller is told when the table of `edits[index]` refuses.
-    fn refused<'a>(
+    pub(crate) fn refused<'a>(
         &'a self,
         edits: &'a [Edit],
         index: usize,
@@ -406,13 +379,6 @@ pub fn explain(table: &str, refusal: Refusal) -> Error {
             Error::Unsupported(format!(
                 "{table:?} was adopted from a source with a rule that this write might break: to \
                  write without that rule, remove the table's property {rule:?}"
-            ))
-        }
-        Refusal::Unsupported(unread) if unread == ledgerline_format::adoption::SETTINGS_READ => {
-            Error::Unsupported(format!(
-                "an older release adopted {table:?} without its source's rules, which this write \
-                 might break: adopt it again with --settings-only or settings_only=True. If the \
-                 source is gone, set the table's property {unread:?} to \"read\""
             ))
         }
         Refusal::Unsupported(_) => Error::Unsupported(message),

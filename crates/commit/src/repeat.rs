@@ -31,6 +31,27 @@ impl Edit {
 }
 
 impl Writer {
+    /// Gives back an error that these edits met, unless it only shows that they were saved before.
+    ///
+    /// A table knows a repeat by its writer's name or by its files, but the other tables of a
+    /// transaction refuse it for reasons of their own.
+    pub async fn unless_repeated(&self, edits: &[Edit], error: Error) -> Result<Saved> {
+        match error {
+            Error::Conflict { .. } => {}
+            Error::Expired(_) | Error::AlreadyExists(_) if edits.iter().any(Edit::is_named) => {}
+            _ => return Err(error),
+        }
+        let refusals = try_join_all(edits.iter().map(|edit| self.refusal_of(edit))).await?;
+        let telling = (refusals.into_iter().enumerate())
+            .filter_map(|(index, refusal)| Some((index, refusal?)))
+            .filter(|(_, refusal)| !matches!(refusal, Refusal::Conflict(..)))
+            .min_by_key(|(_, refusal)| !matches!(refusal, Refusal::Replayed(..)));
+        match telling {
+            Some((index, refusal)) => self.refused(edits, index, refusal).await,
+            None => Err(error),
+        }
+    }
+
     /// Gives back an error that kept these [batches](Edit::of_batch) from being saved, unless they
     /// were saved before.
     pub async fn or_first_answer(&self, batches: &[Edit], error: Error) -> Result<Saved> {

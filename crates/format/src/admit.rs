@@ -282,7 +282,7 @@ fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
     }
     require(!change.repeats_files_of(table), Refusal::FileCommitted)?;
     if let Some(rule) = definition.rule_against(change) {
-        return Err(Refusal::Unsupported(rule.to_owned()));
+        return Err(Refusal::Unsupported(rule.clone()));
     }
     let is_fresh = change.oldest_stamp().is_none_or(|stamp| stamp >= state.fence.stamp);
     require(is_fresh, Refusal::BehindFence)?;

@@ -51,11 +51,6 @@ impl Adoption {
         let place = self.fields.binary_search_by_key(&column, |field| field.column);
         self.fields.get(place.ok()?)
     }
-
-    /// Whether its source is a Hive-style folder, which has no identity, no ids and no rules.
-    fn is_folder(&self) -> bool {
-        self.source == self.root && self.fields.iter().all(|field| field.id.is_none())
-    }
 }
 
 /// What an adopted file's source says of it, and the file itself does not.
@@ -104,22 +99,21 @@ impl Definition {
         Err(Error::Unsupported(format!("partitions cannot be overwritten dynamically: {why}")))
     }
 
-    /// The property with a [rule](RULE) of its source that stands against this change, or
-    /// [`SETTINGS_READ`] if those rules are unknown.
-    pub(crate) fn rule_against(&self, change: &Change) -> Option<&str> {
-        let adoption = self.adoption.as_ref()?;
+    /// The property with a [rule](RULE) of its source that stands against this change.
+    pub(crate) fn rule_against(&self, change: &Change) -> Option<&String> {
         let is_adoption = |next: &Arc<Self>| {
             next.adoption.as_ref().is_some_and(|it| it.revision == next.revision)
         };
-        if change.operation.keeps_rows() || change.definition.as_ref().is_some_and(is_adoption) {
+        if self.adoption.is_none()
+            || change.operation.keeps_rows()
+            || change.definition.as_ref().is_some_and(is_adoption)
+        {
             return None;
         }
         let adds = !change.add.is_empty() || matches!(change.operation, Operation::Restore(_));
         let takes = !change.remove.is_empty() || change.kill.is_some() || change.by_key.is_some();
         let mut rules = self.properties.keys().filter(|name| name.starts_with(RULE));
-        let rule = rules.find(|name| if *name == APPEND_ONLY { takes } else { adds });
-        let are_known = adoption.is_folder() || self.properties.contains_key(SETTINGS_READ);
-        rule.map(String::as_str).or((!are_known && (adds || takes)).then_some(SETTINGS_READ))
+        rules.find(|name| if *name == APPEND_ONLY { takes } else { adds })
     }
 
     /// Whether a `later` revision has the same columns, and finds them alike in adopted files.

@@ -76,14 +76,13 @@ def adopt_as_an_older_release(lake, source):
     return table
 
 
-def test_an_older_releases_table_changes_no_row_until_it_has_its_sources_settings(lake, source):
+def test_an_older_releases_table_takes_its_sources_settings_though_it_has_been_written_to(
+    lake, source
+):
     table = adopt_as_an_older_release(lake, source)
     asked = {"delta.appendOnly": "true", "delta.logRetentionDuration": "interval 100 weeks"}
     DeltaTable(source).alter.set_table_properties(asked)
     write_deltalake(source, pa.table({"id": [9], "depot": ["bern"]}), mode="append")
-    for write in "INSERT INTO t VALUES (4, 'graz')", "DELETE FROM t WHERE id = 1":
-        with pytest.raises(ll.UnsupportedError, match="--settings-only"):
-            lake.sql(write)
     table.compact()
     assert "700.0 days" in lake.adopt("t", source, settings_only=True).warnings[1]
     assert table.settings().retention == timedelta(days=700)
@@ -103,17 +102,8 @@ def test_only_a_tables_own_source_gives_it_settings(lake, source, tmp_path):
     lake.create_table("u", ROWS.schema)
     with pytest.raises(ll.InvalidInputError, match="not adopted"):
         lake.adopt("u", source, settings_only=True)
-    table.configure(properties={"adopted-settings": "read"})
     table.append({"id": [4], "town": ["graz"]})
     assert ids(table.scan()) == [1, 2, 3, 4]
-
-
-def test_an_older_releases_folder_has_no_rules_to_miss(lake, source):
-    put(source / "a.parquet", {"id": [1]})
-    lake.adopt("t", source)
-    lake.table("t").configure(properties={"adopted-settings": None})
-    lake.table("t").append({"id": [2]})
-    assert ids(lake.table("t").scan()) == [1, 2]
 
 
 def test_icebergs_retention_and_isolation_are_kept(lake, source):
