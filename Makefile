@@ -155,7 +155,8 @@ test-buckets: develop packages
 	time scripts/with-radosgw $(CARGO_TEST) --test contract -- --ignored s3
 	time scripts/with-cluster $(CARGO_TEST) --test contract -- --ignored s3
 	time scripts/with-azurite $(CARGO_TEST) --test contract -- --ignored azure
-	time scripts/with-azurite .tools/bin/pytest -m azure python/tests/storage/test_azure.py
+	time scripts/with-azurite .tools/bin/pytest -m azure python/tests/storage
+	time scripts/with-radosgw .tools/bin/pytest -m ceph python/tests/storage
 
 # No test may ask for the role of the machine that runs it.
 suite-%: export AWS_EC2_METADATA_DISABLED := true

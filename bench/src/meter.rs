@@ -7,7 +7,9 @@ use std::time::Instant;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use ledgerline_bucket::{Bucket, Cause, Creation, Failure, Listed, Object};
+use ledgerline_bucket::{
+    Access, Bucket, Cause, Creation, Errand, Failure, Listed, Object, Redemption,
+};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -130,13 +132,30 @@ pub struct Meter(Arc<Mutex<Requests>>, Arc<Mutex<BTreeMap<String, Asked>>>);
 
 impl Meter {
     pub fn wrap(&self, inner: Arc<dyn Bucket>) -> Arc<dyn Bucket> {
-        Arc::new(Metered { inner, meter: self.clone(), uploads: None })
+        self.wrap_signing(inner, None)
+    }
+
+    /// The same, but any `signer` signs its vouchers.
+    pub fn wrap_signing(
+        &self,
+        inner: Arc<dyn Bucket>,
+        signer: Option<Arc<dyn Bucket>>,
+    ) -> Arc<dyn Bucket> {
+        Arc::new(Metered { inner, signer, meter: self.clone(), uploads: None })
     }
 
     /// The same, for the bucket of a writer whose calls are timed.
     pub fn wrap_writer(&self, inner: Arc<dyn Bucket>) -> (Arc<dyn Bucket>, Uploads) {
         let uploads = Uploads::default();
-        (Arc::new(Metered { inner, meter: self.clone(), uploads: Some(uploads.clone()) }), uploads)
+        (
+            Arc::new(Metered {
+                inner,
+                signer: None,
+                meter: self.clone(),
+                uploads: Some(uploads.clone()),
+            }),
+            uploads,
+        )
     }
 
     pub fn total(&self) -> Requests {
@@ -184,6 +203,7 @@ const WRITE: Bill = Bill { writes: 1, reads: 0 };
 #[derive(Debug)]
 struct Metered {
     inner: Arc<dyn Bucket>,
+    signer: Option<Arc<dyn Bucket>>,
     meter: Meter,
     uploads: Option<Uploads>,
 }
@@ -229,6 +249,19 @@ impl Bucket for Metered {
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, Failure> {
         self.meter.count(prefix, WRITE, 0);
         self.meter.time(kind("list", prefix), 0, |_| 0, self.inner.list(prefix, after)).await
+    }
+
+    async fn credential(&self) -> Option<[u8; 32]> {
+        self.signer.as_ref().unwrap_or(&self.inner).credential().await
+    }
+
+    async fn sign(&self, errand: &Errand) -> Option<String> {
+        self.signer.as_ref().unwrap_or(&self.inner).sign(errand).await
+    }
+
+    async fn redeem(&self, errand: &Errand, voucher: &str) -> Result<Redemption, Failure> {
+        self.meter.count(&errand.key, if errand.access == Access::Read { READ } else { WRITE }, 0);
+        self.inner.redeem(errand, voucher).await
     }
 
     fn is_remote(&self) -> bool {

@@ -39,7 +39,23 @@ pub fn connect(lake: &str) -> Result<Arc<dyn Bucket>> {
     Ok(ledgerline_bucket::open(lake, std::iter::empty::<(&str, &str)>())?)
 }
 
+/// The same with a key that nothing else has, as our store makes one of any of its own.
+pub fn connect_with_new_key(lake: &str) -> Result<Arc<dyn Bucket>> {
+    let name = Env::system().random();
+    let named = |variable| Ok((variable, format!("{}-{name:016X}", std::env::var(variable)?)));
+    let key = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"].map(named);
+    Ok(ledgerline_bucket::open(lake, key.into_iter().collect::<Result<Vec<_>>>()?)?)
+}
+
 impl Plan {
+    /// A handle's bucket, with the credentials that the workload gives it.
+    pub fn connect(&self) -> Result<Arc<dyn Bucket>> {
+        match self.workload.commit.own_credentials {
+            true => connect_with_new_key(&self.lake),
+            false => connect(&self.lake),
+        }
+    }
+
     pub fn save(&self, folder: &Path) -> Result<()> {
         Ok(std::fs::write(folder.join(PLAN_FILE), serde_json::to_vec_pretty(self)?)?)
     }
@@ -73,7 +89,7 @@ impl Plan {
     /// A handle that shares no cache and no committer with any other.
     pub fn open(&self, bucket: Arc<dyn Bucket>) -> Result<Lake> {
         let commit = &self.workload.commit;
-        let network = ledgerline_relay::http::Http::new(self.objects(bucket.clone()));
+        let network = ledgerline_relay::http::Http::new();
         let (via, hedge) = (commit.via.parse()?, commit.hedging);
         // As `Lake::open` has it.
         let limiter = Some(ReadLimiter::shared(&self.lake));

@@ -52,6 +52,7 @@ pub struct Commit {
     pub relay_machines: usize,
     pub relay_threads: usize,
     pub hedging: bool,
+    pub own_credentials: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -15,16 +15,19 @@ use rand::rngs::StdRng;
 use super::{Process, together};
 use crate::past::PIN;
 use crate::phases::{Phases, computing};
-use crate::plan::connect;
 use crate::record::{Read, Record, Seen, Sought, Warmth};
 use crate::rows::{Digest, table_name};
 use crate::schedule::{self, chance};
 
 pub async fn analysts(process: &Arc<Process>) -> Result<()> {
     // Each has its own caches. Only sockets are shared, as one machine has too few for them all.
-    let bucket = process.meter.wrap(connect(&process.plan.lake)?);
+    let (plan, sockets) = (&process.plan, process.plan.connect()?);
+    let bucket = || {
+        let signer = plan.workload.commit.own_credentials.then(|| plan.connect()).transpose()?;
+        anyhow::Ok(process.meter.wrap_signing(sockets.clone(), signer))
+    };
     let people = process.part.share(process.plan.workload.analysts.people);
-    let lakes = people.map(|number| Ok((number, process.plan.open(bucket.clone())?)));
+    let lakes = people.map(|number| Ok((number, plan.open(bucket()?)?)));
     let lakes = lakes.collect::<Result<Vec<_>>>()?;
     together(lakes.into_iter().map(|(number, lake)| analyse(process.clone(), lake, number))).await
 }

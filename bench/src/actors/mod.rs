@@ -27,7 +27,7 @@ use crate::backdate::Backdated;
 use crate::keyed::Keys;
 use crate::meter::Meter;
 use crate::past::Past;
-use crate::plan::{PLAN_FILE, Plan, connect};
+use crate::plan::{PLAN_FILE, Plan};
 use crate::record::{Failure, Gauge, Outcome, Record, Recorder};
 
 /// What the actors of one process have in common. None of it is known to their lakes.
@@ -81,7 +81,7 @@ pub async fn act(folder: &Path, part: Part) -> Result<()> {
 
 impl Process {
     fn bucket(&self) -> Result<Arc<dyn Bucket>> {
-        Ok(self.meter.wrap(connect(&self.plan.lake)?))
+        Ok(self.meter.wrap(self.plan.connect()?))
     }
 
     /// A lake that shares nothing, not even a connection.

@@ -20,7 +20,6 @@ use super::{Process, Role, outcome, together};
 use crate::keyed::IS_GONE;
 use crate::meter::Uploads;
 use crate::phases::{Phases, computing};
-use crate::plan::connect;
 use crate::record::{Began, Ended, Kind, Record};
 use crate::rows::{LARGE, Lot, Tag, table_name, tag};
 use crate::schedule::{self, Zipf, chance};
@@ -104,7 +103,7 @@ pub async fn newcomer(process: &Arc<Process>) -> Result<()> {
 }
 
 fn open_lake(process: &Process) -> Result<(Lake, Uploads)> {
-    let (bucket, uploads) = process.meter.wrap_writer(connect(&process.plan.lake)?);
+    let (bucket, uploads) = process.meter.wrap_writer(process.plan.connect()?);
     Ok((process.plan.open(bucket)?, uploads))
 }
 

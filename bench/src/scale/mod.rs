@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use ledgerline::{Lake, Options};
-use ledgerline_bucket::{Bucket, Env, Objects, Policy};
+use ledgerline_bucket::{Bucket, Env};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
@@ -98,8 +98,7 @@ impl Site {
 
 /// A handle that shares nothing with any other, and uses relays if there are any.
 fn open(bucket: Arc<dyn Bucket>) -> Lake {
-    let objects = Objects::new(bucket.clone(), Env::system(), Policy::default());
-    let network = ledgerline_relay::http::Http::new(objects);
+    let network = ledgerline_relay::http::Http::new();
     Lake::new(bucket, Env::system(), Options { network: Some(network), ..Options::default() })
 }
 

@@ -26,6 +26,7 @@ mod shared;
 mod surroundings;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod voucher;
 
 use std::collections::BTreeSet;
 use std::fmt::Debug;
@@ -48,6 +49,7 @@ pub use objects::{Claim, Doubts, Hedging, Objects, Policy, Puts};
 pub use open::{is_switched_on, open, open_in, refuse_credentials};
 pub use pace::Pace;
 pub use surroundings::Surroundings;
+pub use voucher::{Access, Errand, Redemption};
 
 /// An object store with no rename and no compare-and-swap. Keys are relative to the lake's root.
 ///
@@ -87,6 +89,22 @@ pub trait Bucket: Debug + Send + Sync + 'static {
         _token: Option<String>,
     ) -> Result<ListStep, Failure> {
         self.list(prefix, after).await.map(ListStep::Page)
+    }
+
+    /// A digest of the lake's address and of the secret that signs requests, unless it cannot
+    /// [sign](Self::sign). It is itself a secret.
+    async fn credential(&self) -> Option<[u8; 32]> {
+        None
+    }
+
+    /// A *voucher*: one request, signed with this process's credentials for another to send.
+    async fn sign(&self, _errand: &Errand) -> Option<String> {
+        None
+    }
+
+    /// Sends the request that another process has signed, with none of this one's rights.
+    async fn redeem(&self, _errand: &Errand, _voucher: &str) -> Result<Redemption, Failure> {
+        Ok(Redemption::Foreign)
     }
 
     /// Whether requests cross a network, so that a second copy of one may finish sooner.

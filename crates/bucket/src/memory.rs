@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
+use std::sync::OnceLock;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use ledgerline_format::Time;
 use parking_lot::Mutex;
 
-use crate::{Bucket, Creation, Env, Failure, Listed, Object};
+use crate::{Access, Bucket, Creation, Env, Errand, Failure, Listed, Object, Redemption};
 
 const PAGE: usize = 1000;
 
@@ -17,18 +18,24 @@ const PAGE: usize = 1000;
 pub struct Memory {
     env: Env,
     dates_replies: bool,
+    /// What tells it from a copy.
+    address: OnceLock<u64>,
     objects: Mutex<BTreeMap<String, Object>>,
 }
 
 impl Memory {
     /// An empty bucket that dates its objects by `env`'s clock.
     pub fn new(env: Env) -> Self {
-        Self { env, dates_replies: false, objects: Mutex::default() }
+        Self { env, dates_replies: false, address: OnceLock::new(), objects: Mutex::default() }
     }
 
     /// One that also dates its replies, as a store does over HTTP.
     pub fn dating_replies(env: Env) -> Self {
         Self { dates_replies: true, ..Self::new(env) }
+    }
+
+    fn address(&self) -> u64 {
+        *self.address.get_or_init(|| self.env.random())
     }
 }
 
@@ -79,6 +86,32 @@ impl Bucket for Memory {
                 modified: object.modified,
             });
         Ok(listed.take(PAGE).collect())
+    }
+
+    async fn credential(&self) -> Option<[u8; 32]> {
+        self.address().to_le_bytes().repeat(4).try_into().ok()
+    }
+
+    /// Whoever has this bucket may do anything, so a voucher only names its errand.
+    async fn sign(&self, errand: &Errand) -> Option<String> {
+        Some(format!("{:016x} {errand:?}", self.address()))
+    }
+
+    async fn redeem(&self, errand: &Errand, voucher: &str) -> Result<Redemption, Failure> {
+        Ok(
+            match (self.sign(errand).await.and_then(|it| voucher.strip_prefix(&it)), errand.access)
+            {
+                (None, _) => Redemption::Foreign,
+                (Some(""), Access::Read) if !self.objects.lock().contains_key(&errand.key) => {
+                    Redemption::Missing
+                }
+                (Some(""), Access::Read) => Redemption::Granted,
+                (Some(""), Access::Write) => {
+                    self.put(&errand.key, Bytes::new()).await.map(|()| Redemption::Granted)?
+                }
+                (Some(_), _) => Redemption::Refused,
+            },
+        )
     }
 
     fn is_remote(&self) -> bool {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_bucket::testing::{Faults, Faulty, contract};
-use ledgerline_bucket::{Bucket, Creation, Env, Failure, open};
+use ledgerline_bucket::{Access, Bucket, Creation, Env, Errand, Failure, Redemption, open};
 
 fn plain(uri: &str) -> Arc<dyn Bucket> {
     open::<&str, &str>(uri, []).unwrap()
@@ -51,6 +51,7 @@ async fn s3() {
 
     let id = std::env::var("AWS_ACCESS_KEY_ID").unwrap();
     let keys = [("aws_access_key_id", id.as_str()), ("aws_secret_access_key", "wrong")];
+    check_vouchers(&uri, open(&uri, keys).unwrap()).await;
     refuses_everything(open(&uri, keys).unwrap()).await;
     refuses_everything(plain("s3://no-such-bucket/lake")).await;
 }
@@ -63,6 +64,7 @@ async fn azure() {
     let uri = format!("az://{name}/contract/{:x}", Env::system().random());
     check_cloud(plain(&uri)).await;
 
+    check_vouchers(&uri, open(&uri, [("account_key", "d3Jvbmc=")]).unwrap()).await;
     refuses_everything(open(&uri, [("account_key", "d3Jvbmc=")]).unwrap()).await;
     refuses_everything(plain("az://no-such-container/lake")).await;
 }
@@ -73,6 +75,46 @@ async fn check_cloud(bucket: Arc<dyn Bucket>) {
     let huge: Bytes = (0..(17u32 << 20)).flat_map(u32::to_le_bytes).collect();
     bucket.put("huge", huge.clone()).await.unwrap();
     assert!(bucket.get("huge", None).await.unwrap().unwrap().bytes == huge);
+}
+
+/// `forger` has the lake's address and a wrong secret.
+async fn check_vouchers(uri: &str, forger: Arc<dyn Bucket>) {
+    let (signer, sender, copy) = (plain(uri), plain(uri), plain(&format!("{uri}-copy")));
+    assert_eq!(signer.credential().await.unwrap(), sender.credential().await.unwrap());
+    for other in [&forger, &copy] {
+        assert_ne!(signer.credential().await.unwrap(), other.credential().await.unwrap());
+    }
+    signer.put("door", "x".into()).await.unwrap();
+    let errand = |access, key: &str| Errand { access, key: key.into(), purpose: "a1".into() };
+    let (get, put) = (errand(Access::Read, "door"), errand(Access::Write, "permit"));
+    let judge = async |errand: &Errand, voucher: Option<String>| {
+        sender.redeem(errand, &voucher.unwrap()).await.unwrap()
+    };
+    for errand in [&get, &put] {
+        assert_eq!(judge(errand, forger.sign(errand).await).await, Redemption::Refused);
+        assert_eq!(judge(errand, copy.sign(errand).await).await, Redemption::Foreign);
+        let voucher = signer.sign(errand).await.unwrap();
+        let (address, query) = voucher.split_once('?').unwrap();
+        let elsewhere = signer.sign(&Errand { key: "other".into(), ..errand.clone() }).await;
+        let moved = format!("{address}?{}", elsewhere.unwrap().split_once('?').unwrap().1);
+        assert_eq!(judge(errand, Some(moved)).await, Redemption::Refused);
+        for altered in
+            [address.to_owned(), format!("{address}?"), format!("{address}?acl=&{query}")]
+        {
+            assert_eq!(judge(errand, Some(altered)).await, Redemption::Foreign);
+        }
+    }
+    let to_read = signer.sign(&errand(Access::Read, "permit")).await;
+    assert_eq!(judge(&put, to_read.clone()).await, Redemption::Refused);
+    assert_eq!(judge(&errand(Access::Read, "permit"), to_read).await, Redemption::Missing);
+    if uri.starts_with("s3") {
+        let another = Errand { purpose: "b2".into(), ..get.clone() };
+        assert_eq!(judge(&another, signer.sign(&get).await).await, Redemption::Refused);
+    }
+    for errand in [&get, &put] {
+        assert_eq!(judge(errand, signer.sign(errand).await).await, Redemption::Granted);
+    }
+    assert!(signer.get("permit", None).await.unwrap().is_some());
 }
 
 async fn refuses_everything(bucket: Arc<dyn Bucket>) {

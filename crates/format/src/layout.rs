@@ -132,25 +132,13 @@ pub fn roster_copy(choice: u64) -> String {
     format!("lake/rosters/{}/relays", choice % ROSTER_COPIES)
 }
 
-/// The folder of the passes, with a trailing slash.
-pub const PASSES: &str = "lake/passes/";
-
-/// The pass of the caller of relays that has this public key.
-pub fn pass(holder: &[u8; 32]) -> String {
-    format!("{PASSES}{}", sharded_name(holder))
-}
-
-fn sharded_name(holder: &[u8; 32]) -> String {
-    let name = String::from_iter(holder.iter().map(|byte| format!("{byte:02x}")));
-    format!("{}/{name}", &name[..1])
-}
-
 /// The folder, within a log's home, of the permits.
 pub const PERMITS: &str = "permits/";
 
-/// What shows relays that the caller with this public key may write a log.
-pub fn permit(log: LogId, holder: &[u8; 32]) -> String {
-    format!("{}/{PERMITS}{}", home(log), sharded_name(holder))
+/// An object whose put shows that somebody may write a log.
+pub fn permit(log: LogId, name: &[u8; 32]) -> String {
+    let name = String::from_iter(name.iter().map(|byte| format!("{byte:02x}")));
+    format!("{}/{PERMITS}{}/{name}", home(log), &name[..1])
 }
 
 /// Whether [`permit`] could have made this key.
@@ -159,11 +147,6 @@ pub fn is_permit(log: LogId, key: &str) -> bool {
     let byte =
         |at: usize| name.get(2 * at..2 * at + 2).and_then(|it| u8::from_str_radix(it, 16).ok());
     permit(log, &std::array::from_fn(|at| byte(at).unwrap_or(0))) == key
-}
-
-/// What a caller shows relays, to prove that it may read a log. Overwritten at will.
-pub fn watchword(log: LogId) -> String {
-    format!("{}/{PERMITS}watchword", home(log))
 }
 
 /// The hint.

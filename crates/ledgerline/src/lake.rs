@@ -200,7 +200,7 @@ impl Lake {
         } else {
             objects = objects.requiring_lake(uri.clone(), options.create);
             if options.network.is_none() {
-                options.network = Some(ledgerline_relay::http::Http::new(objects.clone()));
+                options.network = Some(ledgerline_relay::http::Http::new());
             }
         }
         Ok(Self::at(uri, address, objects, options))

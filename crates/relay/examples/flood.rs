@@ -27,15 +27,19 @@ use tokio::time::{Instant, sleep, timeout};
 
 const FLOOD: Duration = Duration::from_secs(20);
 
-/// Hands over the calls that it is given, and sends nothing.
+/// Hands over a writer's commits, and sends only its proofs.
 #[derive(Debug)]
-struct Tap(mpsc::UnboundedSender<Bytes>);
+struct Tap(mpsc::UnboundedSender<Bytes>, Arc<Http>);
 
 #[async_trait]
 impl Network for Tap {
     async fn call(&self, _: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
         let _ = self.0.send(call);
         pending().await
+    }
+
+    async fn call_as_reader(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
+        self.1.call_as_reader(relay, call).await
     }
 
     async fn health(&self, _: &Member) -> Option<Health> {
@@ -55,7 +59,7 @@ fn writer(memory: &Arc<Memory>, network: Arc<dyn Network>) -> Process {
 /// The bytes of a call that commits so many files.
 async fn call_of(memory: &Arc<Memory>, table: TableId, files: u64, is_random: bool) -> Bytes {
     let (tap, mut calls) = mpsc::unbounded_channel();
-    let (me, env) = (writer(memory, Arc::new(Tap(tap))), Env::system());
+    let (me, env) = (writer(memory, Arc::new(Tap(tap, Http::new()))), Env::system());
     let mut change = me.staged(table).await;
     let like = change.add[0].clone();
     let word = |number| format!("{:016x}", if is_random { env.random() } else { number });
@@ -87,7 +91,7 @@ async fn main() {
     sleep(Duration::from_millis(500)).await;
     let relay = roster(&objects(memory.clone())).await.unwrap().remove(0);
 
-    let me = writer(&memory, Http::new(objects(memory.clone())));
+    let me = writer(&memory, Http::new());
     let (stuck, free) = (me.create("stuck").await, me.create("free").await);
     let (folder, stall) = (format!("{stuck}/log/"), Fault::Stall(Duration::from_hours(1)));
     bucket
@@ -95,10 +99,12 @@ async fn main() {
     let call = call_of(&memory, stuck, files, is_random == 1).await;
     let before = resident_mb();
     for _ in 0..callers {
-        let (http, relay, call) = (Http::new(objects(memory.clone())), relay.clone(), call.clone());
+        let (http, relay, call) = (Http::new(), relay.clone(), call.clone());
+        let prover = writer(&memory, http.clone());
         tokio::spawn(async move {
             loop {
-                http.permit(&[stuck.into()], None).await.unwrap();
+                // It proves its right to the table.
+                prover.staged(stuck).await;
                 let _ =
                     timeout(Duration::from_secs(patience), http.call(&relay, call.clone())).await;
                 sleep(Env::system().jitter(Duration::from_secs(2))).await;

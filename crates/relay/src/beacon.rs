@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use ledgerline_bucket::Hedging;
-use ledgerline_format::{Time, codec, layout};
+use ledgerline_format::{LogId, Time, codec, layout};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -26,9 +26,9 @@ struct Beacon(Time);
 
 codec::kinds!(b'b' => Beacon);
 
-/// Named as a pass, and so tidied away with those. Nobody has a private key for that name.
+/// Named as a permit, and so swept away with those.
 fn key(relay: &Member) -> String {
-    layout::pass(&relay.public_key.map(|byte| !byte))
+    layout::permit(LogId::Lake, &relay.public_key)
 }
 
 impl Relay {

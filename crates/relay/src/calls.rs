@@ -31,8 +31,8 @@ impl Call {
                 Priority::Commit
             }
             Self::Submit { request: Request::Coordinate(_), forwarded: false, .. }
-            | Self::Announce(_)
-            | Self::FirstAnnounce(_) => Priority::Commit,
+            | Self::Prove(_)
+            | Self::Debut(_) => Priority::Commit,
             Self::Read(read) if read.is_for_writer() => Priority::Commit,
             Self::Submit { .. } | Self::Ping | Self::News(_) | Self::Busiest | Self::Joined => {
                 Priority::Urgent
@@ -113,9 +113,9 @@ impl Relays {
         if !delivery.send() {
             return None;
         }
-        let reply = match call {
-            Call::Close(..) | Call::Read(_) => self.network.call_as_reader(relay, bytes).await,
-            _ => self.network.call(relay, bytes).await,
+        let reply = match call.is_open_to_all() {
+            true => self.network.call_as_reader(relay, bytes).await,
+            false => self.network.call(relay, bytes).await,
         };
         let reply = reply.inspect_err(|error| {
             tracing::debug!(relay = relay.address, %error, "a call failed");

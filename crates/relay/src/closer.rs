@@ -1,6 +1,6 @@
 //! Closing times for readers that may not write (R14).
 //!
-//! Such a reader can show no pass. So it gets only an empty record, dated by the committer's own
+//! Such a reader can show no right to write. So it gets only an empty record, dated by the committer's own
 //! clock, and is told nothing of the log. However many ask, each log is closed at most once a second,
 //! and only so many logs.
 

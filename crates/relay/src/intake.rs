@@ -83,7 +83,6 @@ mod tests {
             log: LogId::Lake,
             request,
             forwarded: false,
-            has_permits: true,
             may_leave: false,
         })
     }

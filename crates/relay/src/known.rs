@@ -1,9 +1,10 @@
 //! What a process knows of the relays: which there are, and which of them answer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_commit::Delivery;
@@ -16,8 +17,7 @@ use super::calls::PING_AFTER;
 use super::contact::Contact;
 use super::fallback::Fallback;
 use super::news::Informants;
-use super::reads::Nonce;
-use super::rights::{Control, Lapses};
+use super::rights::{Claims, Intent, Nonce};
 use super::roster::Roster;
 use super::trials::Trials;
 use super::{Call, Member, Network, News};
@@ -28,8 +28,6 @@ const ROSTER_LIFE: Duration = Duration::from_secs(15);
 const EMPTY_ROSTER_LIFE: Duration = Duration::from_secs(3);
 const SUSPECT_ROSTER_LIFE: Duration = Duration::from_secs(1);
 const COPIED_WITHIN: Duration = Duration::from_secs(2);
-/// How often a relay is told that a log is in use. It keeps one open for much longer.
-const ANNOUNCE_EVERY: Duration = Duration::from_secs(120);
 
 /// What this process knows of the relays.
 #[derive(Debug)]
@@ -44,14 +42,20 @@ pub(crate) struct Relays {
     pub(super) changed: Notify,
     pub(super) informants: Mutex<Informants>,
     pub(super) trials: Trials,
-    /// Of the puts of its permits.
-    lapses: Lapses,
+    pub(super) claims: Claims,
     /// Held while reading the roster.
     reading: tokio::sync::Mutex<()>,
 }
 
-/// A log that is forgotten is only announced again.
-const MOST_ANNOUNCED: usize = 65_536;
+/// What a process has shown of whether it writes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Career {
+    #[default]
+    New,
+    /// It has opened a table through a relay, and not written.
+    Opened,
+    Writes,
+}
 
 #[derive(Debug, Default)]
 struct Known {
@@ -62,16 +66,19 @@ struct Known {
     suspects: BTreeMap<Member, Instant>,
     fallback: Fallback,
     contacts: BTreeMap<Member, Arc<Contact>>,
-    announced: BTreeMap<LogId, Instant>,
-    /// The ids of the relays that have been shown a pass.
-    greeted: BTreeSet<u64>,
-    /// Whether it opened a table through a relay before it first wrote.
-    has_opened: bool,
+    /// Until when each is left alone, because it seems to serve the original of this lake.
+    shunned: BTreeMap<Member, Instant>,
+    career: Career,
 }
 
 impl Known {
     fn trusted(&self) -> impl Iterator<Item = &Member> {
         self.roster.relays.iter().filter(|member| !self.suspects.contains_key(member))
+    }
+
+    /// Those of them that serve this process's lake.
+    fn usable(&self) -> impl Iterator<Item = &Member> {
+        self.trusted().filter(|it| self.shunned.get(it).is_none_or(|until| *until < Instant::now()))
     }
 }
 
@@ -83,7 +90,7 @@ impl Relays {
         }
         Arc::new(Self {
             trials,
-            lapses: Lapses::new(objects.clone(), Control::Put),
+            claims: Claims::new(objects.clone()),
             objects,
             network,
             me,
@@ -102,69 +109,57 @@ impl Relays {
     /// Whether any relay that is trusted serves readers, once the roster has been read.
     pub(super) fn serve_readers(&self) -> Option<bool> {
         let known = self.known.lock();
-        known.read_at.map(|_| !known.roster.nonces.is_empty() && known.trusted().next().is_some())
-    }
-
-    /// When the roster was last read.
-    pub(super) fn read_at(&self) -> Option<Instant> {
-        self.known.lock().read_at
+        known.read_at.map(|_| !known.roster.nonces.is_empty() && known.usable().next().is_some())
     }
 
     pub(super) fn nonces(&self) -> Vec<Nonce> {
         self.known.lock().roster.nonces.clone()
     }
 
-    /// As [`Network::permit`], for a caller who can do without a relay. False if it had better.
-    pub(super) async fn try_to_permit(&self, logs: &[LogId], refused: Option<Instant>) -> bool {
-        let permitted = self.lapses.bound(logs, self.network.permit(logs, refused)).await;
-        permitted.is_some_and(|result| result.inspect_err(|_| self.lapses.note(logs)).is_ok())
+    /// Reads the roster, unless that has been done since a call was `sent`. False if it cannot.
+    pub(super) async fn renew_nonces(&self, sent: Instant) -> bool {
+        let _alone = self.reading.lock().await;
+        let is_new = self.known.lock().read_at.is_some_and(|at| at > sent);
+        is_new || self.read_roster().await.is_ok()
     }
 
-    /// Has the log's relay open it, while the caller is still uploading.
+    pub(super) fn shun(&self, relay: &Member, until: Instant) {
+        self.known.lock().shunned.insert(relay.clone(), until);
+    }
+
+    /// Has the log's relay grant it and open it, while the caller is still making its files.
     pub fn announce(self: &Arc<Self>, log: LogId) {
-        let mut known = self.known.lock();
-        if known.announced.get(&log).is_some_and(|at| at.elapsed() < ANNOUNCE_EVERY) {
-            return;
-        }
-        let is_debut = known.has_opened && known.announced.is_empty();
-        let call = if is_debut { Call::FirstAnnounce(log) } else { Call::Announce(log) };
-        if known.announced.len() >= MOST_ANNOUNCED {
-            known.announced.clear();
-        }
-        known.announced.insert(log, Instant::now());
+        let career = std::mem::replace(&mut self.known.lock().career, Career::Writes);
         let relays = self.clone();
-        tokio::spawn(async move {
-            if let Some(relay) = relays.owner(log).await {
-                if !relays.contact(&relay).has_queue() {
-                    relays.known.lock().greeted.insert(relay.id());
-                    let (logs, delivery) = ([log], Delivery::default());
-                    let permit = relays.network.permit(&logs, None);
-                    // The commit will meet any failure.
-                    let _ = futures::join!(permit, relays.call(&relay, &call, &delivery));
-                }
-            } else {
+        let announce = async move {
+            let Some(relay) = relays.owner(log).await else {
                 // Its own committer will need this, and will report a failure.
-                let _ = relays.objects.check_put_if_absent().await;
+                return drop(relays.objects.check_put_if_absent().await);
+            };
+            relays.prove_soon(&relay, log, Intent::Write);
+            if career == Career::Opened {
+                relays.call(&relay, &Call::Debut(relays.nonces()), &Delivery::default()).await;
             }
-        });
+        };
+        // Nearly every commit finds its right held, and needs no task.
+        let mut announce = Box::pin(announce);
+        if (&mut announce).now_or_never().is_none() {
+            tokio::spawn(announce);
+        }
     }
 
-    /// The process is asking the log's relay for a description, which opens the log as well. If it
-    /// writes, it is left only to have that relay check its pass meanwhile.
-    ///
-    /// Returns whether this is the first that it opens, and it has yet to write.
-    pub(super) fn note_opening(self: &Arc<Self>, log: LogId, relay: &Member) -> bool {
+    /// The process is opening a table through its relay. If it may go on to write, it proves that
+    /// right meanwhile.
+    pub(super) fn note_opening(self: &Arc<Self>, log: LogId, relay: &Member) {
         let mut known = self.known.lock();
-        if known.announced.is_empty() {
-            return !std::mem::replace(&mut known.has_opened, true);
-        }
-        if known.greeted.contains(&relay.id()) {
-            known.announced.insert(log, Instant::now());
-        } else {
-            drop(known);
-            self.announce(log);
-        }
-        false
+        let intent = match known.career {
+            Career::New => Intent::Perhaps,
+            Career::Opened => return,
+            Career::Writes => Intent::Write,
+        };
+        known.career = known.career.max(Career::Opened);
+        drop(known);
+        self.prove_soon(relay, log, intent);
     }
 
     /// The relay to send this log's requests to, unless that is this process or there is none.
@@ -174,8 +169,14 @@ impl Relays {
         }
         self.refresh_in_background();
         let known = self.known.lock();
-        let owner = known.trusted().chain(&self.me).max_by_key(|member| member.score(log))?;
+        let owner = known.usable().chain(&self.me).max_by_key(|member| member.score(log))?;
         (Some(owner) != self.me.as_ref()).then(|| owner.clone())
+    }
+
+    /// Whether this process is the relay that has this log.
+    pub(super) fn is_owner(&self, log: LogId) -> bool {
+        let known = self.known.lock();
+        known.usable().chain(&self.me).max_by_key(|member| member.score(log)) == self.me.as_ref()
     }
 
     /// However slow the store is: racing a relay would be slower.
@@ -293,6 +294,7 @@ impl Relays {
     fn take_in(&self, roster: Roster) -> Roster {
         let mut known = self.known.lock();
         known.suspects.retain(|suspect, _| roster.relays.contains(suspect));
+        known.shunned.retain(|relay, _| roster.relays.contains(relay));
         known.contacts.retain(|relay, _| roster.relays.contains(relay));
         known.read_at = Some(Instant::now());
         if std::mem::replace(&mut known.roster, roster.clone()).relays != roster.relays {

@@ -40,13 +40,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use ledgerline_format::codec;
-use ledgerline_format::{Answer, Error, LogId, Request, Time};
+use ledgerline_format::{Answer, LogId, Request, Time};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
 use self::known::Relays;
 pub use self::news::News;
-use self::reads::{Findings, Inquiry, Read, Rulings};
+use self::reads::{Found, Inquiry, Read, Rulings};
+use self::rights::{Challenge, Nonce, Proof};
 pub use self::room::{Place, Room};
 pub use self::roster::{Member, roster};
 pub use self::route::{Router, Via};
@@ -61,12 +61,6 @@ const LONG_QUEUE: Duration = Duration::from_millis(250);
 pub trait Network: Debug + Send + Sync + 'static {
     /// Hands `call` to [`Relay::serve`] at `relay`, and returns its reply. May hang for ever.
     async fn call(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable>;
-
-    /// Shows in the bucket that this process may write these logs, unless it has lately. What it showed
-    /// before the time at which a relay `refused` it does not count.
-    async fn permit(&self, _logs: &[LogId], _refused: Option<Instant>) -> Result<(), Error> {
-        Ok(())
-    }
 
     /// As [`Self::call`], for [`Relay::serve_reader`], which a process may call though it cannot write.
     async fn call_as_reader(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
@@ -135,13 +129,12 @@ enum Call {
     Busiest,
     /// The same, from a relay that has just put itself on the roster.
     Joined,
-    /// A commit to this log is coming.
-    Announce(LogId),
-    /// The same, from a process that had asked for a forecast, and has not written before.
-    FirstAnnounce(LogId),
-    /// Close this log up to this time (R14). It needs no pass.
+    /// Grant me this log, to which a commit is coming.
+    Prove(Proof),
+    /// I have proved a right in case I would write, and now I do. These are my roster's nonces.
+    Debut(Vec<Nonce>),
+    /// Close this log up to this time (R14).
     Close(LogId, Time),
-    /// It needs no pass either.
     Read(Read),
     /// Which verdicts have these parts got? Relays ask so, for their readers.
     Inquire(Inquiry),
@@ -150,9 +143,6 @@ enum Call {
         log: LogId,
         request: Request,
         forwarded: bool,
-        /// Whether its sender writes permits, and so knows [`Reply::Unproven`].
-        #[serde(default)]
-        has_permits: bool,
         /// Whether its sender would sooner get [`Reply::Stalled`] than wait.
         #[serde(default)]
         may_leave: bool,
@@ -160,13 +150,19 @@ enum Call {
 }
 
 impl Call {
-    /// The logs that its sender must have the right to write.
-    fn written_logs(&self) -> Vec<LogId> {
+    /// Whether it comes by [`Network::call_as_reader`]. It then brings any proof that it needs.
+    fn is_open_to_all(&self) -> bool {
+        matches!(self, Self::Close(..) | Self::Read(_) | Self::Prove(_) | Self::Debut(_))
+    }
+
+    /// The logs that its sender must have been granted.
+    fn needed_logs(&self) -> Vec<LogId> {
         match self {
             Self::Submit { request: Request::Coordinate(txn), .. } => {
                 txn.writes.iter().map(|(table, ..)| (*table).into()).chain([LogId::Lake]).collect()
             }
             Self::Submit { log, .. } => vec![*log],
+            Self::Busiest | Self::Joined | Self::Inquire(_) => vec![LogId::Lake],
             _ => Vec::new(),
         }
     }
@@ -177,12 +173,20 @@ impl Call {
 enum Reply {
     Ready,
     Answer(Answer),
-    Findings(Findings),
+    Found(Found),
     Rulings(Rulings),
-    /// The reader has shown no nonce that is in force.
+    /// The caller may write that log for so long.
+    Proven(Duration),
+    /// Put the permit that this names.
+    Challenge(Challenge),
+    /// The caller has shown no nonce that is in force, or its permit is not in the relay's bucket.
     Stranger,
-    /// The writer lacks a permit that is in force, or the reader the log's watchword.
+    /// The store has refused the voucher, or the writer has no grant.
     Unproven,
+    /// The object that the voucher would get is not there.
+    NoDoor,
+    /// The relay cannot have this caller's vouchers judged.
+    Foreign,
     /// Come back soon.
     Busy,
     /// Come back after so long, and send nothing new until then.
@@ -200,18 +204,6 @@ enum Reply {
     Stalled(Stall),
     /// Try elsewhere.
     Failed(String),
-}
-
-impl Reply {
-    /// Sends a caller to the bucket, if its proof of a right cannot be checked.
-    fn unchecked() -> Self {
-        Self::Failed("the bucket fails the relay's requests for this log's permits/".into())
-    }
-
-    /// Sends a caller that cannot prove its rights to the bucket, which knows them.
-    fn to_older_release() -> Self {
-        Self::Failed("this relay needs proof of the right to each table; upgrade to use it".into())
-    }
 }
 
 codec::kinds!(b'p' => Health, b'n' => News, b'c' => Call [2..=2], b'r' => Reply);

@@ -137,8 +137,8 @@ impl Relays {
     }
 
     async fn ask_for_all_logs(self: &Arc<Self>, relay: &Member, call: &Call) -> Option<Vec<LogId>> {
-        match self.call(relay, call, &Delivery::default()).await {
-            Some(Reply::Logs(logs)) => Some(logs),
+        match self.call_with_rights(relay, call, &Delivery::default()).await {
+            Ok(Some(Reply::Logs(logs))) => Some(logs),
             _ => None,
         }
     }

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ledgerline_format::{Error, Result};
+use ledgerline_format::{Error, LogId, Result};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -158,6 +158,7 @@ impl Relay {
         tokio::select! {
             biased;
             error = self.keep_roster() => error,
+            never = self.keep_rights_tidy() => match never {},
             never = self.keep_copies() => match never {},
             never = self.watch_peers() => match never {},
             never = self.keep_beacon() => match never {},
@@ -223,7 +224,10 @@ impl Relay {
         relays.sort();
         relays.dedup();
         let rank = relays.partition_point(|member| *member < self.me);
-        let roster = Roster { relays, nonces: self.reads.renew_nonces(&listed.nonces, rank) };
+        // Every first call needs the lake's names.
+        self.reads.open_soon(LogId::Lake);
+        let nonces = self.rights.nonces.renew(&listed.nonces, rank, objects.env());
+        let roster = Roster { relays, nonces };
         if roster != listed {
             roster.write(objects).await?;
             self.relays.read_roster().await?;

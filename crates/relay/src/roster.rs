@@ -6,7 +6,7 @@ use ledgerline_format::{LogId, Result, layout};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::reads::Nonce;
+use crate::rights::Nonce;
 
 /// A relay.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,7 +38,7 @@ impl Member {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Roster {
     pub relays: Vec<Member>,
-    /// What readers must show, the newest last. Relays that serve none write none.
+    /// What callers must show beside their vouchers, the newest last.
     #[serde(default)]
     pub nonces: Vec<Nonce>,
 }

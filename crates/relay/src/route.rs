@@ -24,8 +24,6 @@ use crate::{Call, Network, Relays, Reply, Stall};
 const FIRST_STAY: Duration = Duration::from_millis(800);
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
-/// A caller whose proof of a right is refused so many times goes to the bucket.
-pub(crate) const MOST_PROOFS: u32 = 4;
 
 /// How commits reach a committer. This changes their speed, never their safety.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -85,13 +83,8 @@ impl Route for Router {
         delivery: &Delivery,
     ) -> Result<Answer> {
         let forwarded = from.options().is_server;
-        let submit = |may_leave| Call::Submit {
-            log,
-            request: request.clone(),
-            forwarded,
-            has_permits: true,
-            may_leave,
-        };
+        let submit =
+            |may_leave| Call::Submit { log, request: request.clone(), forwarded, may_leave };
         let mut call = submit(self.via != Via::Relay);
         let by_bucket = || self.inbox.submit(from, log, request.clone(), delivery);
         if is_too_long_for_a_call(&request) {
@@ -168,6 +161,7 @@ impl Router {
     pub fn new(objects: Objects, via: Via, network: Option<Arc<dyn Network>>) -> Arc<Self> {
         let network = network.filter(|_| matches!(via, Via::Auto | Via::Relay));
         let relays = network.map(|network| Relays::new(objects.clone(), network, None));
+        relays.iter().filter(|_| via == Via::Relay).for_each(|relays| relays.claims.insist());
         Self::with_relays(objects, via, relays)
     }
 
@@ -231,7 +225,7 @@ impl Router {
                 }
                 Asked::Failed(why) if must => return Err(Error::Unavailable(why)),
                 Asked::Nobody if must => {
-                    // No relay will ever answer a process that may not write its pass.
+                    // No relay will ever answer a process that may not write.
                     if let Err(denial @ Error::Denied(_)) = self.objects.check_put_if_absent().await
                     {
                         return Err(denial);
@@ -249,7 +243,6 @@ impl Router {
         let Some(relays) = &self.relays else { return Ok(Asked::Nobody) };
         relays.trials.note_write();
         let (began, mut backoff) = (Instant::now(), FIRST_BACKOFF);
-        let (written, mut refused, mut proofs) = (call.written_logs(), None, 1);
         loop {
             let Some(relay) = relays.owner(log).await else {
                 if call.priority() == Priority::Urgent || relays.may_fall_back(log) {
@@ -258,27 +251,20 @@ impl Router {
                 self.objects.pause(FIRST_BACKOFF).await;
                 continue;
             };
-            if self.via == Via::Relay {
-                match relays.network.permit(&written, refused).await {
-                    Err(Error::Unavailable(_)) => break,
-                    permitted => permitted?,
+            let reply = match Box::pin(relays.call_with_rights(&relay, call, delivery)).await {
+                Ok(reply) => reply,
+                Err(error) if self.via != Via::Relay => {
+                    return Ok(Asked::Failed(error.to_string()));
                 }
-            } else if !relays.try_to_permit(&written, refused).await {
-                return Ok(Asked::Failed("a permit could not be written".to_owned()));
-            }
-            let sent = Instant::now();
-            match Box::pin(relays.call(&relay, call, delivery)).await {
+                Err(Error::Unavailable(_)) => break,
+                Err(error) => return Err(error),
+            };
+            match reply {
                 Some(Reply::Corrupt { key, problem }) => {
                     delivery.bounced();
                     return Err(Error::corrupt(&key, problem));
                 }
                 Some(Reply::Failed(why)) => return Ok(Asked::Failed(why)),
-                Some(Reply::Unproven) if proofs == MOST_PROOFS => {
-                    return Ok(Asked::Failed(
-                        "the relay finds no permit of this writer".to_owned(),
-                    ));
-                }
-                Some(Reply::Unproven) => (refused, proofs) = (Some(sent), proofs + 1),
                 Some(Reply::Busy)
                     if began.elapsed() > CALL_TIMEOUT && !relays.contact(&relay).has_queue() =>
                 {

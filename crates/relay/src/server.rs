@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{join, join_all};
 use ledgerline_commit::{Delivery, Options, Route, Writer};
 use ledgerline_format::{Answer, Error, LogId, Request, Result, Time, Transaction, Write, codec};
 use ledgerline_log::Logs;
@@ -15,12 +16,12 @@ use super::lookout::Traffic;
 use super::membership::Membership;
 use super::own_writes::Stalls;
 use super::reads::Reads;
-use super::rights::{Control, Lapses};
+use super::rights::{CallerKey, Rights};
 use super::{Call, Member, Network, Place, Relays, Reply};
 use crate::{Router, Via};
 
 /// The most bytes in a reader's call, packed or not.
-pub(crate) const LARGEST_READERS_CALL: usize = 9 << 10;
+pub(crate) const LARGEST_READERS_CALL: usize = 24 << 10;
 
 /// If most puts take longer than this, they are waiting in line for the link or the store.
 const QUEUED_PUT: Duration = Duration::from_secs(3);
@@ -35,8 +36,7 @@ pub struct Relay {
     pub(crate) membership: Membership,
     pub(crate) traffic: Traffic,
     pub(crate) stalls: Stalls,
-    /// Of its checks of permits.
-    lapses: Lapses,
+    pub(crate) rights: Arc<Rights>,
     admission: Admission,
     intake: Intake,
     closer: Closer,
@@ -64,11 +64,12 @@ impl Relay {
         let relays = Relays::new(logs.objects().clone(), network, Some(me.clone()));
         let router = Router::with_relays(logs.objects().clone(), Via::Auto, Some(relays.clone()));
         let writer = Writer::new(logs, router.clone(), Options { is_server: true, ..options });
+        let rights = Arc::new(Rights::new(writer.objects(), &me));
         Self {
             admission: Admission::new(writer.objects().clone()),
-            reads: Reads::new(writer.logs().clone(), relays.clone()),
+            reads: Reads::new(writer.logs().clone(), relays.clone(), rights.clone()),
             stalls: Stalls::new(),
-            lapses: Lapses::new(writer.objects().clone(), Control::Get),
+            rights,
             writer,
             router,
             relays,
@@ -97,30 +98,39 @@ impl Relay {
         self.admission.queue().max(behind)
     }
 
-    /// Answers a call from someone who has shown that they may write every log.
+    /// Answers a writer's call on a network that does not tell who sent it, and so checks no grant.
     pub async fn serve(&self, call: &[u8]) -> Bytes {
-        match self.admit(call).await {
-            Ok(admitted) => self.work_on(admitted, |_| std::future::ready(Ok(true))).await,
+        match self.admit(None, call).await {
+            Ok(admitted) => self.work_on(admitted).await,
             Err(refusal) => codec::encode(&refusal),
         }
     }
 
     /// The first half of [`Self::serve`], which asks nothing of the threads that commit. The error is
     /// the reply, if the call is refused or needs no work.
-    pub(crate) async fn admit(&self, packed: &[u8]) -> Result<Admitted, Reply> {
+    pub(crate) async fn admit(&self, caller: CallerKey, packed: &[u8]) -> Result<Admitted, Reply> {
         self.membership.note_reached();
         let (call, place) = self.intake.admit(packed).await.map_err(refusal)?;
-        self.answer_from_memory(&call).map_or(Ok(()), Err)?;
+        if !self.rights.grants.allow(caller, &call.needed_logs()) {
+            return Err(Reply::Unproven);
+        }
+        self.answer_from_memory(caller, &call).map_or(Ok(()), Err)?;
         let entry = self.enter(call.priority(), packed).map_err(Reply::Full)?;
         Ok(Admitted(Box::new(call), place, entry))
     }
 
     /// The same for a reader's call, which is never urgent.
     #[cfg(feature = "http")]
-    pub(crate) fn admit_reader(&self, packed: &[u8]) -> Result<Entry, Box<Reply>> {
+    pub(crate) fn admit_reader(
+        &self,
+        caller: CallerKey,
+        packed: &[u8],
+    ) -> Result<Entry, Box<Reply>> {
         let call = codec::decode_within::<Call>(packed, LARGEST_READERS_CALL as u64);
-        if let Ok((Call::Read(read), _)) = &call {
-            self.reads.guess_from_memory(read).map_or(Ok(()), Err)?;
+        if let Ok((call, _)) = &call
+            && call.is_open_to_all()
+        {
+            self.answer_from_memory(caller, call).map_or(Ok(()), Err)?;
         }
         let priority = call.map_or(Priority::Read, |(call, _)| call.priority());
         Ok(self.enter(priority.max(Priority::Commit), packed).map_err(Reply::Full)?)
@@ -132,32 +142,20 @@ impl Relay {
     }
 
     /// To hand such a call to another thread would cost more than its answer does.
-    fn answer_from_memory(&self, call: &Call) -> Option<Reply> {
-        let is_open = |log: &LogId| self.writer.logs().log(*log).cached().is_some();
+    fn answer_from_memory(&self, caller: CallerKey, call: &Call) -> Option<Reply> {
         match call {
-            Call::Submit { has_permits: false, .. } => return Some(Reply::to_older_release()),
-            Call::Ping if self.is_ready() => {}
-            Call::Announce(log) if is_open(log) => {}
-            Call::FirstAnnounce(log) if is_open(log) => self.reads.forecast.note_writer(),
-            _ => return None,
+            Call::Ping => self.is_ready().then_some(Reply::Ready),
+            Call::Prove(proof) => self.grant_from_memory(caller, proof),
+            Call::Debut(nonces) => Some(self.note_debut(nonces)),
+            Call::Read(read) => self.reads.guess_from_memory(read),
+            _ => None,
         }
-        Some(Reply::Ready)
     }
 
-    /// The second half. `may_write` tells whether the caller has the right to write some logs.
-    pub(crate) async fn work_on<F: Future<Output = Result<bool>>>(
-        &self,
-        Admitted(call, place, entry): Admitted,
-        may_write: impl FnOnce(Vec<LogId>) -> F,
-    ) -> Bytes {
+    /// The second half.
+    pub(crate) async fn work_on(&self, Admitted(call, place, entry): Admitted) -> Bytes {
         entry.take_turn().await;
-        let logs = call.written_logs();
-        match self.lapses.bound(&logs, may_write(logs.clone())).await {
-            Some(Ok(true)) => {}
-            Some(Ok(false)) => return codec::encode(&Reply::Unproven),
-            Some(Err(error)) => return encoded_refusal(error),
-            None => return codec::encode(&Reply::unchecked()),
-        }
+        let logs = call.needed_logs();
         // Thousands of commits wait at once, so whatever they do not need is boxed.
         let reply = match *call {
             Call::Submit { log, request, forwarded, may_leave, .. } => {
@@ -173,15 +171,26 @@ impl Relay {
         reply.unwrap_or_else(encoded_refusal)
     }
 
-    /// Answers a call from someone who has shown only that they have read the roster.
+    /// The same for a call that needs no grant: a reader's, or a writer's proof.
     pub async fn serve_reader(&self, call: &[u8]) -> Bytes {
-        codec::encode(&match codec::decode_within(call, LARGEST_READERS_CALL as u64) {
-            Ok((Call::Close(log, time), _)) => Box::pin(self.close(log, time)).await,
-            Ok((Call::Read(read), _)) => {
-                return self.reads.answer(read).await.unwrap_or_else(encoded_refusal);
-            }
-            _ => Reply::Failed("a reader may only have a time closed, or read".to_owned()),
-        })
+        self.serve_anyone(None, call).await
+    }
+
+    pub(crate) async fn serve_anyone(&self, caller: CallerKey, call: &[u8]) -> Bytes {
+        let call = codec::decode_within(call, LARGEST_READERS_CALL as u64).map(|(call, _)| call);
+        self.answer_anyone(caller, call.ok()).await.unwrap_or_else(encoded_refusal)
+    }
+
+    async fn answer_anyone(&self, caller: CallerKey, call: Option<Call>) -> Result<Bytes> {
+        Ok(codec::encode(&match call {
+            Some(Call::Close(log, time)) => Box::pin(self.close(log, time)).await,
+            Some(Call::Read(read)) => return self.reads.answer(read).await,
+            Some(Call::Prove(proof)) => Box::pin(self.grant(caller, proof)).await?,
+            Some(Call::Debut(nonces)) => self.note_debut(&nonces),
+            _ => Reply::Failed(
+                "a reader may only have a time closed, read, or prove a right".to_owned(),
+            ),
+        }))
     }
 
     async fn close(&self, log: LogId, time: Time) -> Reply {
@@ -205,15 +214,9 @@ impl Relay {
                 self.relays.reread_roster();
                 Reply::Logs(self.traffic.busiest())
             }
-            Call::Announce(log) | Call::FirstAnnounce(log) => {
-                if let Call::FirstAnnounce(_) = call {
-                    self.reads.forecast.note_writer();
-                }
-                self.reads.open_soon(log);
-                Reply::Ready
+            Call::Close(..) | Call::Read(_) | Call::Prove(_) | Call::Debut(_) => {
+                return self.answer_anyone(None, Some(call)).await;
             }
-            Call::Close(log, time) => self.close(log, time).await,
-            Call::Read(read) => return self.reads.answer(read).await,
             Call::Inquire(inquiry) => Reply::Rulings(self.reads.rule(inquiry).await?),
             Call::Submit { log, request, forwarded, .. } => {
                 self.submit(log, request, forwarded, place).await?
@@ -259,16 +262,14 @@ impl Relay {
         }
     }
 
-    /// Writes the permits that other relays will want for a transaction's parts. Otherwise one part
+    /// Proves the rights that other relays will want for a transaction's parts. Otherwise one part
     /// would hold up its table while the next waited for that. A failure is met again later.
-    async fn permit_parts(&self, txn: &Transaction) {
-        let mut elsewhere = Vec::new();
-        for &(table, ..) in &txn.writes {
-            elsewhere.extend(self.relays.owner(table.into()).await.map(|_| LogId::from(table)));
-        }
-        if !elsewhere.is_empty() {
-            self.relays.try_to_permit(&elsewhere, None).await;
-        }
+    async fn prove_parts(&self, txn: &Transaction) {
+        let prove = async |log: LogId| {
+            let owner = self.relays.owner(log).await?;
+            self.relays.prove_all(&owner, &[log]).await.ok()
+        };
+        join_all(txn.writes.iter().map(|(table, ..)| prove((*table).into()))).await;
     }
 
     /// The lake log's relay coordinates all transactions. That puts their parts in the same order in
@@ -288,10 +289,9 @@ impl Relay {
         {
             return Ok(ended);
         }
-        self.writer.recheck_logs(&txn).await?;
+        Box::pin(join(self.writer.recheck_logs(&txn), self.prove_parts(&txn))).await.0?;
         // From here on, a part may be placed.
         let _ = delivery.send();
-        Box::pin(self.permit_parts(&txn)).await;
         let work = self.writer.take_turn_to_coordinate(txn).await;
         // A task of its own, so that a writer who hangs up leaves no part undecided.
         let ending = self.writer.spawn(async move {

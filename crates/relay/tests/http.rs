@@ -10,13 +10,14 @@ use std::time::Duration;
 
 use ledgerline_bucket::testing::{Fault, Faults, Faulty, Verb};
 use ledgerline_bucket::{Bucket, Env, Memory};
-use ledgerline_format::{DataFile, Location, TableId};
+use ledgerline_commit::Options;
+use ledgerline_format::{DataFile, Error, Location, TableId};
 use ledgerline_kit::{Process, edit};
 use ledgerline_relay::http::{Args, Http};
 use ledgerline_relay::{Network, Via, roster};
 use ledgerline_serve::Listen;
 use reqwest::StatusCode;
-use running::{objects, start, start_with, writer};
+use running::{granted, objects, process_over, start, start_with, writer};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn it_is_found_through_the_bucket_and_leaves_the_roster_when_stopped() {
@@ -44,29 +45,27 @@ async fn it_is_found_through_the_bucket_and_leaves_the_roster_when_stopped() {
 #[tokio::test(flavor = "multi_thread")]
 async fn only_someone_who_can_write_to_the_lake_gets_in() {
     let relay = start().await;
-    writer(&relay.memory).create("t").await;
-    let passes = relay.memory.list("lake/passes/", None).await.unwrap();
-    let listed = passes[0].key.rsplit('/').next().unwrap();
+    let table = writer(&relay.memory).create("t").await;
+    let permits = relay.memory.list("lake/permits/", None).await.unwrap();
+    let listed = permits[0].key.rsplit('/').next().unwrap();
     let post = || reqwest::Client::new().post(format!("{}/v1/call", relay.member.address));
     for request in [post(), post().bearer_auth("guess"), post().bearer_auth(listed)] {
         assert_eq!(request.send().await.unwrap().status(), StatusCode::UNAUTHORIZED);
     }
 
-    let read_only = Faulty::new(relay.memory.clone(), Env::system(), Faults::default());
-    read_only
-        .script(|verb, _| (!matches!(verb, Verb::Get | Verb::List)).then_some(Fault::Rejected));
-    let another_lake = Arc::new(Memory::new(Env::system()));
-    let call = async |bucket: Arc<dyn Bucket>| {
-        Http::new(objects(bucket)).call(&relay.member, "x".into()).await.unwrap_err()
-    };
-    assert!(!call(read_only).await.may_have_arrived);
-    assert!(call(another_lake).await.reason.contains("does not know this pass"));
+    let http = Http::new();
+    let read_only = process_over(http.clone(), &relay.memory, Via::Relay, Options::default());
+    // This bucket does not date its replies, so it takes a write to read its clock.
+    read_only.logs.objects().prepare_to_stamp().await.unwrap();
+    read_only.bucket.deny(|verb, _| !matches!(verb, Verb::Get | Verb::List));
+    assert!(matches!(read_only.append(&[table]).await, Err(Error::Denied(_))));
+    assert!(http.call(&relay.member, "x".into()).await.unwrap().ends_with(b"unproven"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn junk_and_giant_calls_do_no_harm() {
     let relay = start().await;
-    let http = Http::new(objects(relay.memory.clone()));
+    let http = granted(&relay.memory).await;
     http.call(&relay.member, "junk".into()).await.unwrap();
     http.call(&relay.member, vec![0; 65 << 20].into()).await.unwrap_err();
     writer(&relay.memory).create("t").await;
@@ -120,14 +119,17 @@ async fn a_copy_of_a_lake_neither_asks_nor_commits_through_the_relays_of_the_ori
         }
     }
     let bucket = Faulty::new(memory, Env::system(), Faults::default());
-    let http = Http::new(objects(bucket.clone()));
-    let copy = Process::new(objects(bucket.clone()), bucket, Via::Auto, Some(http.clone()));
+    let copy = Process::new(objects(bucket.clone()), bucket, Via::Auto, Some(Http::new()));
 
     copy.writer.rename_table("live", "old").await.unwrap();
     copy.writer.rename_table("next", "live").await.unwrap();
     assert_eq!(copy.writer.table_id("live").await, Ok(next));
     assert_eq!(copy.append(&[live]).await.unwrap().marks[0].version, 1);
-    assert!(http.health(&relay.member).await.is_none(), "it would go back to that relay");
+    copy.bucket.script(|_, key| {
+        assert!(!key.contains("/permits/"), "it went back to that relay");
+        None
+    });
+    assert_eq!(copy.append(&[next]).await.unwrap().marks[0].version, 1);
     assert_eq!(original.writer.table_id("live").await, Ok(live));
     assert_eq!(original.append(&[live]).await.unwrap().marks[0].version, 1);
 }

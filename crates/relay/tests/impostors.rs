@@ -89,7 +89,7 @@ async fn a_process_on_a_dead_relays_port_acknowledges_nothing() {
 
     let saved = process(&memory, Via::Auto, Options::default()).append(&[table]).await.unwrap();
     assert_eq!((saved.marks[0].version, version(&memory, table).await), (1, 1));
-    assert!(Http::new(objects(memory.clone())).health(&dead).await.is_none());
+    assert!(Http::new().health(&dead).await.is_none());
 
     // Another relay neither believes it when it forwards calls, nor keeps it on the roster.
     let args = Args { listen: Listen::loopback(), advertise: None };
@@ -114,7 +114,7 @@ async fn a_relay_that_starts_again_on_its_port_gets_its_writers_back() {
     let table = writer(&memory).create("t").await;
     let me = writer(&memory);
     me.writer.table_id("t").await.unwrap();
-    let http = Http::new(objects(memory.clone()));
+    let http = Http::new();
     let old = first.member.clone();
     drop(kill(first).await);
     let second = start_with(memory.clone(), Args { listen, advertise: None }).await;

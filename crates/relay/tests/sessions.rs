@@ -12,16 +12,16 @@ use futures::future::join_all;
 use ledgerline_bucket::testing::{Fault, Faults, Faulty, Verb};
 use ledgerline_bucket::{Env, Memory};
 use ledgerline_commit::Options;
-use ledgerline_format::{Answer, Error, LogId, codec};
+use ledgerline_format::{Answer, Error, codec};
 use ledgerline_kit::Process;
 use ledgerline_relay::http::{Args, Http};
 use ledgerline_relay::{Health, Member, Network, Unreachable, Via};
 use parking_lot::Mutex;
-use running::{Running, objects, process, reserve, start, start_with, version, writer};
+use running::{Running, objects, process, proof_for, reserve, start, start_with, version, writer};
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 const HEADER: usize = 13;
 const OPENING: usize = 75;
@@ -123,12 +123,12 @@ async fn counter(relay: &Running, name: &str) -> u64 {
     page.lines().find_map(|line| line.strip_prefix(&name)).unwrap().parse().unwrap()
 }
 
-/// Stalls the relay's checks of passes, and tells of each.
+/// Stalls the relay's puts of permits, and tells of each.
 fn stall_checks(relay: &Running, span: Duration) -> Arc<Notify> {
     let checking = Arc::new(Notify::new());
     let tell = checking.clone();
     relay.bucket.script(move |verb, key| {
-        let is_check = verb == Verb::Get && key.contains("/passes/");
+        let is_check = verb == Verb::Put && key.contains("/permits/");
         is_check.then_some(Fault::Stall(span)).inspect(|_| tell.notify_one())
     });
     checking
@@ -173,7 +173,7 @@ async fn hanging_up_cannot_make_a_call_look_unsent() {
     let once = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut member = relay.member.clone();
     member.address = format!("http://{}", once.local_addr().unwrap());
-    let http = Http::new(objects(relay.memory.clone()));
+    let http = Http::new();
     let take_and_leave = async move {
         let (mut socket, _) = once.accept().await.unwrap();
         drop(once);
@@ -181,7 +181,7 @@ async fn hanging_up_cannot_make_a_call_look_unsent() {
     };
     let (ended, ()) = tokio::join!(http.call(&member, "x".into()), take_and_leave);
     assert!(ended.unwrap_err().may_have_arrived);
-    let ended = Http::new(objects(relay.memory.clone())).call(&member, "x".into()).await;
+    let ended = Http::new().call(&member, "x".into()).await;
     assert!(!ended.unwrap_err().may_have_arrived);
 }
 
@@ -208,17 +208,18 @@ async fn an_overheard_session_commits_nothing_new() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_ping_does_not_wait_for_the_check_of_a_pass() {
+async fn a_ping_does_not_wait_for_the_check_of_a_proof() {
     let relay = start().await;
+    let proof = proof_for(&relay.memory, writer(&relay.memory).create("t").await).await;
     let checking = stall_checks(&relay, Duration::from_hours(1));
-    let http = Http::new(objects(relay.memory.clone()));
+    let http = Http::new();
     let ping = async {
         checking.notified().await;
         http.health(&relay.member).await
     };
     tokio::select! {
         biased;
-        ended = http.call(&relay.member, "x".into()) => panic!("{ended:?}"),
+        ended = http.call_as_reader(&relay.member, proof) => panic!("{ended:?}"),
         health = timeout(LONG, ping) => assert!(health.unwrap().is_some()),
     }
 }
@@ -226,7 +227,7 @@ async fn a_ping_does_not_wait_for_the_check_of_a_pass() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_call_that_is_too_large_fails_alone() {
     let relay = start().await;
-    let http = Http::new(objects(relay.memory.clone()));
+    let http = Http::new();
     http.health(&relay.member).await.unwrap();
     let before = counter(&relay, "sessions").await;
     http.call_as_reader(&relay.member, vec![0; 250 << 10].into()).await.unwrap_err();
@@ -237,15 +238,16 @@ async fn a_call_that_is_too_large_fails_alone() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stopping_relay_answers_the_calls_that_it_has() {
     let relay = start().await;
+    let proof = proof_for(&relay.memory, writer(&relay.memory).create("t").await).await;
     // A bare call, since a writer that has waited 250 ms pings, and rightly leaves such a relay.
-    let http = Http::new(objects(relay.memory.clone()));
+    let http = Http::new();
     let checking = stall_checks(&relay, Duration::from_secs(2));
     let stop = async {
         checking.notified().await;
         relay.stop.send(()).unwrap();
         relay.stopped.await.unwrap().unwrap();
     };
-    tokio::join!(http.call(&relay.member, "x".into()), stop).0.unwrap();
+    tokio::join!(http.call_as_reader(&relay.member, proof), stop).0.unwrap();
 }
 
 /// The one kind of reply that tells a commit's outcome.
@@ -275,8 +277,8 @@ impl Network for Steadfast {
         call.await.unwrap()
     }
 
-    async fn permit(&self, logs: &[LogId], refused: Option<Instant>) -> Result<(), Error> {
-        self.0.permit(logs, refused).await
+    async fn call_as_reader(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
+        self.0.call_as_reader(relay, call).await
     }
 
     async fn health(&self, relay: &Member) -> Option<Health> {
@@ -290,7 +292,7 @@ async fn a_stopping_relay_saves_the_commit_that_it_has_and_tells_its_version() {
     let table = writer(&relay.memory).create("t").await;
     let bucket = Faulty::new(relay.memory.clone(), Env::system(), Faults::default());
     let objects = objects(bucket.clone());
-    let network = Arc::new(Steadfast(Http::new(objects.clone()), tell));
+    let network = Arc::new(Steadfast(Http::new(), tell));
     let me = Process::new(objects, bucket, Via::Relay, Some(network));
     me.append(&[table]).await.unwrap();
 

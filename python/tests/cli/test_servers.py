@@ -145,17 +145,17 @@ def sealed_post(url, relay_key, path, call):
 
 
 def test_whoever_can_only_read_the_list_of_relays_may_only_ping_and_close_a_time(words, folder):
-    announce = frame(b"c", b"\x81\xa8announce\xa4lake")
+    busiest = frame(b"c", b"\xa7busiest")
     with Server(*words("relay")) as server:
         server.wait_until_healthy()
         relay = (folder / "lake/relays").read_bytes().partition(b"public_key\xc4\x20")[2][:32]
         assert sealed_post(server.url, relay, "/v1/ping", b"")[0] == 200
-        assert sealed_post(server.url, relay, "/v1/call", announce) == (403, b"")
-        assert b"may only have" in sealed_post(server.url, relay, "/v1/reader", announce)[1]
+        assert sealed_post(server.url, relay, "/v1/call", busiest)[1].endswith(b"unproven")
+        assert b"may only have" in sealed_post(server.url, relay, "/v1/reader", busiest)[1]
         close = frame(b"c", b"\x81\xa5close\x92\xa4lake\x01")
         assert sealed_post(server.url, relay, "/v1/reader", close)[1].endswith(b"ready")
         for headers in {}, {"authorization": f"Bearer {relay.hex()}"}:
-            refused = requests.post(f"{server.url}/v1/call", announce, headers=headers)
+            refused = requests.post(f"{server.url}/v1/call", busiest, headers=headers)
             assert refused.status_code == 401
 
 

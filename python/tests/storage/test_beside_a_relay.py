@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import ledgerline as ll
 import pytest
 import requests
-from conftest import SCHEMA, ids, rows
+from conftest import SCHEMA, Server, ids, rows
 from gateway import s3_error
 
 
@@ -118,3 +118,21 @@ def test_commits_go_to_the_bucket_if_only_requests_for_permits_fail(
     table.append(rows(1))
     table.append(rows(2))
     assert ids(table.scan()) == [1, 2]
+
+
+def test_a_relay_takes_no_voucher_if_its_store_checks_no_signature(uri, proxy, monkeypatch):
+    """The gateway stands for one that signs every request anew, with the relay's rights."""
+
+    def accept_any_voucher(method, path, forward):
+        if "X-Amz-Signature" not in path:
+            return forward()
+        headers = [("x-amz-request-id", "1"), ("last-modified", "Fri, 01 Jan 2027 00:00:00 GMT")]
+        return 200, headers, b"x" * (method == "GET")
+
+    with ll.open(uri, via="direct") as lake:
+        lake.create_table("t", SCHEMA).append(rows(1))
+    monkeypatch.setenv("AWS_ENDPOINT_URL", proxy(accept_any_voucher)["endpoint"])
+    with Server("--lake", uri, "relay", "--listen", "127.0.0.1:0") as server:
+        server.wait_until_healthy()
+        assert ll.open(uri, via="relay").table("t").append(rows(2)).version == 2
+        assert "own_permits_total 1" in requests.get(f"{server.url}/metrics").text

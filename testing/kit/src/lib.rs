@@ -6,7 +6,6 @@
 mod later;
 mod link;
 mod older;
-mod passes;
 mod process;
 mod seeds;
 mod wires;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use ledgerline_bucket::{Bucket, Creation, Failure, Listed, Memory, Object};
+use ledgerline_bucket::{Bucket, Creation, Errand, Failure, Listed, Memory, Object, Redemption};
 use ledgerline_format::Time;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -99,6 +99,19 @@ impl Bucket for Beyond {
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, Failure> {
         self.1.list(prefix, after).await
+    }
+
+    async fn credential(&self) -> Option<[u8; 32]> {
+        self.1.credential().await
+    }
+
+    async fn sign(&self, errand: &Errand) -> Option<String> {
+        self.1.sign(errand).await
+    }
+
+    async fn redeem(&self, errand: &Errand, voucher: &str) -> Result<Redemption, Failure> {
+        self.0.outward.carry(0).await;
+        self.1.redeem(errand, voucher).await
     }
 
     fn is_remote(&self) -> bool {

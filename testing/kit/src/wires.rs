@@ -38,7 +38,7 @@ pub struct Wires {
     pub queue: Mutex<Duration>,
     pub pings: AtomicU64,
     pub calls: AtomicU64,
-    /// The calls that need no pass.
+    /// The calls that need no grant: reads, and proofs.
     pub reads: AtomicU64,
 }
 

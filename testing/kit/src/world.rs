@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::link::Beyond;
-use crate::passes::WithPass;
 use crate::{Process, Wires};
 
 /// The public settings apply to the processes that are started from then on.
@@ -71,12 +70,9 @@ impl World {
         self.process_ahead(via, Duration::ZERO)
     }
 
-    /// One with the default settings, which pays for a pass as it would over HTTP.
+    /// One with the default settings.
     pub fn newcomer(&self) -> Process {
-        let bucket = self.bucket();
-        let logs = self.logs(&bucket, self.env());
-        let network = Arc::new(WithPass::new(self.wires.clone(), logs.objects().clone()));
-        Process::over(logs, bucket, Via::Auto, Some(network), self.options.clone())
+        self.process(Via::Auto)
     }
 
     /// One whose clock is fast by so much.

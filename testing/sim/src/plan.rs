@@ -582,6 +582,7 @@ impl Hazards {
                 conflicts: rate(0.25),
                 listing: dice.one_of([Listing::Fresh, lag]),
                 ignores_conditions: false,
+                ..Faults::default()
             },
             crashes: rate(0.03),
             freezes: rate(0.04),

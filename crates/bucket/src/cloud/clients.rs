@@ -24,6 +24,7 @@ use super::pool::Pool;
 use super::s3::S3;
 use super::settings::{Key, check_followed, invalid, parse, settings};
 use super::transport::Connector;
+use super::vouchers::{Notary, Provider};
 use super::{Client, Store, azure_cli, credentials, google};
 use crate::Surroundings;
 use crate::open::{not_a_lake, refuse_credentials};
@@ -64,20 +65,26 @@ pub fn build(
         let connector = Connector(pool.clone(), network.into());
         Connecting(Listening(connector, heard.clone()).into(), Arc::default())
     };
-    let store = match url.scheme() {
+    let (store, notary) = match url.scheme() {
         _ if !url.has_host() => return Err(not_a_lake(url.as_str(), "it names no bucket")),
         "s3" | "s3a" => {
             let chosen = credentials::choose(options, then)?;
             chosen.credentials.iter().for_each(|it| heard.tell(it.clone()));
             return s3(url, options, http(chosen.network.clone()), chosen);
         }
-        "gs" => google(url, options, then, &http(Network::of(then, None)))?,
+        "gs" => (google(url, options, then, &http(Network::of(then, None)))?, None),
         "az" | "abfs" | "abfss" => azure(url, options, then, &http(Network::of(then, None)))?,
         _ => {
             return Err(not_a_lake(url.as_str(), "use s3://, gs://, az://, memory:// or a folder"));
         }
     };
-    let first = vec![Client { store, s3: None, checksums: Checksums::new(|| None) }];
+    let first = vec![Client {
+        store,
+        s3: None,
+        checksums: Checksums::new(|| None),
+        endpoint: None,
+        notary,
+    }];
     Ok(Clients { first, recipe: None })
 }
 
@@ -148,9 +155,13 @@ impl Recipe {
         let store = builder.build().map_err(invalid)?;
         // The client for the bucket itself is made last, after those for credentials.
         let is_plain = self.settings.iter().all(|(key, _)| leaves_requests_plain(key));
-        let http = self.http.1.lock().take().filter(|_| is_plain);
+        let http = self.http.1.lock().take();
         let signs = !is_on(&self.settings, S3Key::SkipSignature);
-        let s3 = http.zip(bucket).map(|(http, bucket)| {
+        // A directory bucket takes only the keys of a session.
+        let can_vouch = signs && !is_on(&self.settings, S3Key::S3Express);
+        let notary = http.clone().filter(|_| can_vouch);
+        let notary = notary.map(|http| Notary::new(Provider::S3(store.clone()), http));
+        let s3 = http.filter(|_| is_plain).zip(bucket).map(|(http, bucket)| {
             S3::new(http, &bucket, region.to_owned(), signs.then(|| store.credentials().clone()))
         });
         let (recipe, region) = (self.clone(), region.to_owned());
@@ -158,7 +169,8 @@ impl Recipe {
             let (builder, _) = recipe.builder(&region, recipe.endpoints.get(place)).ok()?;
             builder.with_checksum_algorithm(Checksum::SHA256).build().ok()
         });
-        Ok(Client { store: Box::new(store), s3, checksums })
+        let endpoint = self.endpoints.get(place).cloned();
+        Ok(Client { store: Box::new(store), s3, checksums, endpoint, notary })
     }
 
     /// Also gives the bucket's URL, unless it is left to `object_store`.
@@ -237,7 +249,7 @@ fn azure(
     options: &mut Vec<(String, String)>,
     then: &Surroundings,
     http: &Connecting,
-) -> Result<Box<dyn Store>> {
+) -> Result<(Box<dyn Store>, Option<Notary>)> {
     azure_cli::add_to(options, url, then)?;
     let settings = settings::<AzureConfigKey>(options, then)?;
     // A certificate or a password goes with these two, which alone would choose the machine's identity.
@@ -249,7 +261,11 @@ fn azure(
     if let Some(login) = AzureLogin::if_chosen(&settings, then) {
         builder = builder.with_credentials(Arc::new(login));
     }
-    Ok(Box::new(builder.build().map_err(invalid)?))
+    let key = builder.get_config_value(&AzureConfigKey::AccessKey);
+    let store = builder.build().map_err(invalid)?;
+    let notary =
+        http.1.lock().take().map(|http| Notary::new(Provider::Azure(store.clone(), key), http));
+    Ok((Box::new(store), notary))
 }
 
 #[cfg(test)]

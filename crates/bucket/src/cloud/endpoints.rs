@@ -64,6 +64,10 @@ impl<T> Endpoints<T> {
         Self { home: start as usize % clients.len(), health: Mutex::new(health), clients }
     }
 
+    pub fn all(&self) -> &[T] {
+        &self.clients
+    }
+
     /// The first of the best endpoints, so that a quiet process keeps one connection and not one to
     /// each. A busy one spreads out, and a copy of a request goes where its twin is not.
     pub fn choose(&self, key: &str) -> Visit<'_, T> {

@@ -25,6 +25,7 @@ mod s3;
 mod settings;
 mod transport;
 mod triage;
+mod vouchers;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -42,7 +43,8 @@ use object_store::{
 use url::Url;
 
 use crate::{
-    Bucket, Creation, Env, Failure, ListStep, Listed, Object, Surroundings, Undeleted, is_plain_key,
+    Bucket, Creation, Env, Errand, Failure, ListStep, Listed, Object, Redemption, Surroundings,
+    Undeleted, is_plain_key,
 };
 use checksums::Checksums;
 use clients::{Clients, Recipe};
@@ -52,6 +54,7 @@ use heard::Heard;
 use listing::Order;
 use pool::Pool;
 use triage::{AnObject, Deletion, deletion, failure, is_missing, is_past_the_end, turned_away};
+use vouchers::{Notary, Scrutiny};
 
 /// One request carries about 80 MB a second, so anything larger than two parts goes in parts.
 const PART_BYTES: usize = 8 << 20;
@@ -80,6 +83,7 @@ pub fn open(
         pool,
         heard,
         trusts_minio,
+        scrutiny: Scrutiny::default(),
         order: Order::of(url, &options, then)?,
     }))
 }
@@ -95,6 +99,10 @@ struct Client {
     /// Takes the gets and puts, if it can.
     s3: Option<s3::S3>,
     checksums: Checksums,
+    /// As it was given, if it was.
+    endpoint: Option<String>,
+    /// None if it cannot sign.
+    notary: Option<Notary>,
 }
 
 impl Client {
@@ -140,6 +148,7 @@ struct Cloud {
     pool: Arc<Pool>,
     heard: Heard,
     trusts_minio: bool,
+    scrutiny: Scrutiny,
     order: OnceLock<Order>,
 }
 
@@ -223,6 +232,18 @@ impl Bucket for Cloud {
         }
         let store = self.endpoints().choose(key);
         store.finish(store.put(&path, bytes, PutMode::Overwrite).await.map_err(failure))
+    }
+
+    async fn credential(&self) -> Option<[u8; 32]> {
+        self.digest_credential().await
+    }
+
+    async fn sign(&self, errand: &Errand) -> Option<String> {
+        self.sign_voucher(errand).await
+    }
+
+    async fn redeem(&self, errand: &Errand, voucher: &str) -> Result<Redemption, Failure> {
+        self.send_voucher(errand, voucher).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), Failure> {

@@ -138,7 +138,8 @@ impl Transport {
             self.general.lock().iter_mut().for_each(|(_, heard)| *heard = Instant::now());
             return Ok(reply);
         }
-        request.headers_mut().insert(HOST, origin.host.clone());
+        // A voucher may be signed for another of the store's endpoints.
+        request.headers_mut().entry(HOST).or_insert_with(|| origin.host.clone());
         let target = request.uri().path_and_query().filter(|target| *target != "/");
         *request.uri_mut() = target.cloned().map(Uri::from).unwrap_or_default();
         progress.doubts.inspect(|since| self.pool.doubt(&origin, *since));

@@ -11,7 +11,7 @@ use ledgerline_format::Time;
 use parking_lot::Mutex;
 
 use super::profile::{Profile, uniform};
-use crate::{Bucket, Creation, Env, Failure, Listed, Object};
+use crate::{Access, Bucket, Creation, Env, Errand, Failure, Listed, Object, Redemption};
 
 /// What goes wrong at random. Rates are between 0 and 1, and by default nothing does.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,6 +34,10 @@ pub struct Faults {
     pub listing: Listing,
     /// Whether a put-if-absent overwrites, as on some real stores.
     pub ignores_conditions: bool,
+    /// Whether its credentials are of a kind that signs no voucher.
+    pub cannot_sign: bool,
+    /// Wrappers with the same number have the same credentials. By default each has its own.
+    pub credential: Option<u64>,
 }
 
 /// How far behind listings are. They miss new objects, and show deleted ones.
@@ -86,6 +90,12 @@ pub enum Verb {
     List,
 }
 
+impl From<Access> for Verb {
+    fn from(access: Access) -> Self {
+        if access == Access::Read { Self::Get } else { Self::Put }
+    }
+}
+
 /// How many requests were sent, failed ones included, and the size of their objects.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the names say it all")]
@@ -101,6 +111,7 @@ pub struct Counts {
 }
 
 type Script = Box<dyn FnMut(Verb, &str) -> Option<Fault> + Send>;
+type Denial = Box<dyn Fn(Verb, &str) -> bool + Send>;
 
 /// Wraps a bucket. Give each simulated process its own, so that they fail and count apart.
 pub struct Faulty {
@@ -108,6 +119,7 @@ pub struct Faulty {
     env: Env,
     faults: Mutex<Faults>,
     script: Mutex<Option<Script>>,
+    denial: Mutex<Option<Denial>>,
     if_large: Mutex<Option<(usize, Fault)>>,
     counts: Mutex<Counts>,
     /// What was deleted through this wrapper while listings were behind, and when.
@@ -122,6 +134,7 @@ impl Faulty {
             env,
             faults: Mutex::new(faults),
             script: Mutex::default(),
+            denial: Mutex::default(),
             if_large: Mutex::default(),
             counts: Mutex::default(),
             ghosts: Mutex::default(),
@@ -139,6 +152,16 @@ impl Faulty {
         *self.script.lock() = Some(Box::new(script));
     }
 
+    /// Takes the right to these requests from its credentials, in place of any earlier denial. Unlike a
+    /// script, that also holds for the vouchers that it signs from now on.
+    pub fn deny(&self, is_denied: impl Fn(Verb, &str) -> bool + Send + 'static) {
+        *self.denial.lock() = Some(Box::new(is_denied));
+    }
+
+    fn is_denied(&self, verb: Verb, key: &str) -> bool {
+        self.denial.lock().as_ref().is_some_and(|is_denied| is_denied(verb, key))
+    }
+
     /// Gives a fault to every put of over so many bytes.
     pub fn fail_large_puts(&self, over: Option<(usize, Fault)>) {
         *self.if_large.lock() = over;
@@ -152,7 +175,8 @@ impl Faulty {
     fn admit(&self, verb: Verb, key: &str, bytes: usize) -> Option<Fault> {
         let scripted = self.script.lock().as_mut().and_then(|script| script(verb, key));
         let by_size = self.if_large.lock().filter(|(over, _)| bytes > *over).map(|it| it.1);
-        let fault = scripted.or(by_size).or_else(|| self.draw(verb));
+        let denied = self.is_denied(verb, key).then_some(Fault::Rejected);
+        let fault = denied.or(scripted).or(by_size).or_else(|| self.draw(verb));
         let counts = &mut *self.counts.lock();
         *match verb {
             Verb::Get => &mut counts.gets,
@@ -318,6 +342,29 @@ impl Bucket for Faulty {
             }
             after = end;
         }
+    }
+
+    async fn credential(&self) -> Option<[u8; 32]> {
+        let mut digest =
+            self.inner.credential().await.filter(|_| !self.faults.lock().cannot_sign)?;
+        let number = *self.faults.lock().credential.get_or_insert_with(|| self.env.random());
+        digest[..8].copy_from_slice(&number.to_le_bytes());
+        Some(digest)
+    }
+
+    async fn sign(&self, errand: &Errand) -> Option<String> {
+        let voucher = self.inner.sign(errand).await?;
+        Some(if self.is_denied(errand.access.into(), &errand.key) {
+            voucher + " denied"
+        } else {
+            voucher
+        })
+    }
+
+    async fn redeem(&self, errand: &Errand, voucher: &str) -> Result<Redemption, Failure> {
+        let (inner, owned, voucher) = (self.inner.clone(), errand.clone(), voucher.to_owned());
+        let effect = async move { inner.redeem(&owned, &voucher).await };
+        self.send((errand.access.into(), &errand.key, 0), None, effect).await
     }
 
     /// With no latency there is no hedging, which keeps request counts exact.

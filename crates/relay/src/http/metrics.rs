@@ -11,6 +11,7 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::rights::Rights;
 use crate::{Relay, Router};
 
 pub struct Metrics {
@@ -30,19 +31,24 @@ impl Metrics {
         };
         let mut registry = Registry::with_prefix("ledgerline_relay");
         registry.register("call_seconds", "How long calls took", metrics.call_seconds.clone());
-        registry.register("unauthorized", "Calls with no valid pass", metrics.unauthorized.clone());
+        registry.register(
+            "unauthorized",
+            "Calls with a false seal, and writers' calls with no proven right",
+            metrics.unauthorized.clone(),
+        );
         registry.register("overloaded", "Calls turned away", metrics.overloaded.clone());
         registry.register("sessions", "Sessions opened", metrics.sessions.clone());
         registry.register_collector(Box::new(Committers(
             relay.writer().clone(),
             relay.router().clone(),
+            relay.rights.clone(),
         )));
         (metrics, registry)
     }
 }
 
 #[derive(Debug)]
-struct Committers(Writer, Arc<Router>);
+struct Committers(Writer, Arc<Router>, Arc<Rights>);
 
 impl Collector for Committers {
     fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
@@ -53,6 +59,11 @@ impl Collector for Committers {
             ("records", "Records written", &stats.records),
             ("inbox_slots_swept", "Posts taken from inboxes", &self.1.inbox().stats().taken),
             ("aborts", "Overdue transactions that it asked to abort", &stats.aborts),
+            (
+                "own_permits",
+                "Permits of writers whose vouchers did not serve",
+                &self.2.permits.count,
+            ),
             ("checkpoints", "Checkpoints recorded", &stats.checkpoints),
         ] {
             encode_metric(&mut encoder, name, help, ConstCounter::new(count.load(Relaxed)))?;

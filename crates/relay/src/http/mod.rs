@@ -1,11 +1,10 @@
-//! The relay on real sockets: its server, its client, and the passes and seals by which each knows
+//! The relay on real sockets: its server, its client, and the seals by which each knows
 //! the other. Calls go in a [session], or else each in an HTTP [post](posts) of its own.
 
 mod client;
 mod handoff;
 mod lag;
 mod metrics;
-mod pass;
 mod posts;
 mod seal;
 mod server;
@@ -31,13 +30,13 @@ const LARGE_IDLE: Duration = Duration::from_secs(1);
 /// How long a relay waits for the rest of a call that has begun to arrive.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// What a caller wants of a relay. Only the first needs a pass.
+/// What a caller wants of a relay. Only the first needs a grant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Endpoint {
     Call,
-    /// The call of a reader, who cannot write a pass.
+    /// The call of a reader, or a writer's proof of a right.
     Reader,
-    /// With no pass to check, it waits for no bucket.
+    /// It waits for no bucket.
     Ping,
     News,
 }

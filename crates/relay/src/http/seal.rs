@@ -1,8 +1,8 @@
 //! Authenticated encryption between a relay and its callers, with no handshake.
 //!
-//! Each side has an X25519 key pair whose private half never leaves its process. The public halves
-//! are in the bucket, where only a writer of the lake can put them: a relay's in the roster, and a
-//! caller's in the name of its [pass](super::pass). Two pairs agree on one AES-256-GCM key for each
+//! Each side has an X25519 key pair whose private half never leaves its process. A relay's public
+//! half is in the roster, where only a writer of the lake can put it. A caller's has the rights that
+//! it has [proved](crate::rights). Two pairs agree on one AES-256-GCM key for each
 //! direction, once.
 //!
 //! A request begins with a *ticket*: the caller's public key, and an empty message sealed for one path.

@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::routing::get;
-use ledgerline_bucket::Objects;
+use ledgerline_bucket::{Objects, is_switched_on};
 use ledgerline_commit::{Options, ReadKeys};
 use ledgerline_format::{Error, Result};
 use ledgerline_health::{Problem, Reporter};
@@ -20,14 +20,17 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::metrics::Metrics;
-use super::pass;
 use super::seal::Identity;
 use super::service::Service;
 use super::{Http, posts, session};
-use crate::{Member, Relay, rights};
+use crate::{Member, Relay};
 
 /// The header in which `/health` says how many milliseconds calls are waiting for their turn.
 const QUEUE: &str = "ledgerline-queue-ms";
+/// Has every writer put its own permits, and every reader read the bucket. First calls then take
+/// several rounds more, so it is off. Turn it on if a policy for single tables depends on where in the
+/// network a caller is, which a voucher cannot show. See journal/relay-rights.md.
+const NO_VOUCHERS: &str = "LEDGERLINE_NO_VOUCHERS";
 /// How long a stopping relay spends on leaving the roster, and later on its last checkpoints.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -58,12 +61,10 @@ pub async fn serve(
     let (address, identity) = (address.trim_end_matches('/').to_owned(), Identity::generate());
     let me = Member { address, public_key: identity.public_key() };
     let logs = Logs::new(objects.clone(), Shape::USUAL);
-    let relay = Relay::new(
-        logs,
-        Options { read_keys, ..Options::default() },
-        Http::new(objects.clone()),
-        me,
-    );
+    let relay = Relay::new(logs, Options { read_keys, ..Options::default() }, Http::new(), me);
+    if is_switched_on(NO_VOUCHERS) {
+        relay.rights.vouchers.turn_off();
+    }
     let (metrics, mut registry) = Metrics::new(&relay);
     let service = Service::new(relay, identity, metrics);
     let watched = service.clone();
@@ -102,8 +103,6 @@ pub async fn serve(
         Ok(tokio::select! {
             error = run_if_upgraded(&service.relay) => Err(error),
             never = service.sockets_lag.report_to(&service.relay) => match never {},
-            never = keep_tidy(&objects, pass::LIFETIME / 2, || service.gate.tidy()) => match never {},
-            never = keep_tidy(&objects, rights::LIFETIME, || service.permits.tidy()) => match never {},
             () = stop => timeout(LEAVE_TIMEOUT, service.relay.leave()).await.unwrap_or(Ok(())),
         })
     };
@@ -143,19 +142,6 @@ async fn report(service: Arc<Service>, stopped: oneshot::Receiver<bool>) {
     };
     if is_on_purpose {
         reporter.stop().await;
-    }
-}
-
-async fn keep_tidy<F: Future<Output = Result<()>>>(
-    objects: &Objects,
-    every: Duration,
-    tidy: impl Fn() -> F,
-) -> std::convert::Infallible {
-    loop {
-        objects.pause(every).await;
-        if let Err(error) = tidy().await {
-            tracing::warn!(%error, "old passes or permits could not be deleted");
-        }
     }
 }
 

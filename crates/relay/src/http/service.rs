@@ -3,13 +3,13 @@
 //! The sockets have threads of their own, which answer pings and turn calls away. The threads that
 //! commit begin a call only in its turn, so no amount of work makes a relay seem dead.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_format::{Time, codec};
+use ledgerline_format::codec;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
@@ -17,20 +17,16 @@ use tokio::time::{Instant, timeout};
 use super::handoff::Handoff;
 use super::lag::Lag;
 use super::metrics::Metrics;
-use super::pass::Gate;
 use super::seal::{Exchange, Identity, PublicKey};
 use super::unread::Unread;
 use super::vitals::Vitals;
 use super::{Endpoint, ORDINARY_CALL};
 use crate::membership::PROBE_TIMEOUT;
-use crate::rights::Permits;
 use crate::{Health, Place, Relay, Reply, Room};
 
 /// The bytes of all calls under way, as they were sent. The relay also bounds what they unpack to.
 const ALL_ORDINARY_CALLS: usize = 256 << 20;
 const ALL_LARGE_CALLS: usize = 256 << 20;
-/// The same for calls that wait for their passes to be checked. Anyone can send those.
-const ALL_UNCHECKED_CALLS: usize = 64 << 20;
 const CALLS_AT_ONCE: usize = 32_768;
 /// For each thread. With several, one that is idle can take work from one that is not.
 const HANDOFFS: usize = 4;
@@ -41,8 +37,6 @@ const ABSENCE: Duration = Duration::from_secs(1);
 
 pub struct Service {
     pub relay: Relay,
-    pub gate: Gate,
-    pub permits: Permits,
     pub sockets_lag: Lag,
     pub workers_lag: Lag,
     pub metrics: Metrics,
@@ -52,7 +46,6 @@ pub struct Service {
     long_answers: Semaphore,
     unread: Unread,
     room: Room,
-    unchecked_room: Room,
     /// To the threads that commit, and make every request to the bucket.
     handoffs: Vec<Handoff>,
     callers: AtomicUsize,
@@ -63,8 +56,6 @@ impl Service {
     pub fn new(relay: Relay, identity: Identity, metrics: Metrics) -> Arc<Self> {
         let threads = Handle::current().metrics().num_workers();
         Arc::new(Self {
-            gate: Gate::new(relay.writer().objects().clone()),
-            permits: Permits::new(relay.writer().objects().clone()),
             relay,
             sockets_lag: Lag::new(),
             workers_lag: Lag::new(),
@@ -75,7 +66,6 @@ impl Service {
             long_answers: Semaphore::new(threads),
             unread: Unread::new(),
             room: Room::new(ORDINARY_CALL as u64, ALL_ORDINARY_CALLS, ALL_LARGE_CALLS),
-            unchecked_room: Room::new(ORDINARY_CALL as u64, ALL_UNCHECKED_CALLS, 0),
             handoffs: (0..threads * HANDOFFS).map(|_| Handoff::to(Handle::current())).collect(),
             callers: AtomicUsize::new(0),
         })
@@ -107,54 +97,28 @@ pub type Reserved<'a> = (SemaphorePermit<'a>, Place);
 pub struct Caller {
     service: Arc<Service>,
     key: PublicKey,
-    /// Whether it can be told when to come back.
-    obeys: bool,
-    /// When its pass runs out, once that is known.
-    expires: OnceLock<Time>,
     /// Which of the service's it uses, so that its calls begin in the order that they came.
     handoff: usize,
 }
 
 impl Caller {
-    pub fn new(service: Arc<Service>, key: PublicKey, obeys: bool) -> Self {
+    pub fn new(service: Arc<Service>, key: PublicKey) -> Self {
         let handoff = service.callers.fetch_add(1, Relaxed) % service.handoffs.len();
-        Self { service, key, obeys, expires: OnceLock::new(), handoff }
+        Self { service, key, handoff }
     }
 
-    /// Whether [`Self::check_pass`] would succeed at once.
-    pub fn is_known(&self) -> bool {
-        let recall =
-            || self.service.gate.expiry(self.key).map(|it| self.expires.get_or_init(|| it));
-        let now = self.service.relay.writer().objects().now();
-        self.expires.get().or_else(recall).is_some_and(|expires| now < *expires)
+    /// Room for a writer's call, or else the answer to give without reading it. That is safe to give
+    /// even if the call's length is forged.
+    pub fn reserve(&self, bytes: usize) -> Result<Reserved<'_>, Bytes> {
+        let Service { relay, calls, room, .. } = &*self.service;
+        if !relay.rights.grants.knows(&self.key) {
+            return Err(self.decline(Reply::Unproven));
+        }
+        let reserved = calls.try_acquire().ok().and_then(|it| Some((it, room.take(bytes as u64)?)));
+        reserved.ok_or_else(|| self.decline(Reply::Busy))
     }
 
-    /// The error is the answer to give. A refusal is an empty one, which is sealed like any other, so
-    /// that nobody else can make a writer drop its pass.
-    pub async fn check_pass(&self) -> Result<(), Bytes> {
-        let key = self.key;
-        let check = self.work(move |service| async move { service.gate.admits(key).await.ok() });
-        let has_pass = self.is_known() || check.await.flatten().ok_or_else(|| self.turn_away())?;
-        self.service.metrics.unauthorized.inc_by((!has_pass).into());
-        if has_pass { Ok(()) } else { Err(Bytes::new()) }
-    }
-
-    /// Room for a call of a caller whose pass has been checked.
-    pub fn reserve(&self, bytes: usize) -> Option<Reserved<'_>> {
-        Some((self.service.calls.try_acquire().ok()?, self.service.room.take(bytes as u64)?))
-    }
-
-    /// Room for a call until then.
-    pub fn reserve_unchecked(&self, bytes: usize) -> Option<Place> {
-        self.service.unchecked_room.take(bytes as u64)
-    }
-
-    pub fn turn_away(&self) -> Bytes {
-        self.service.metrics.overloaded.inc();
-        Relay::busy()
-    }
-
-    /// None if it has no answer. A writer's call has one only with the room that its pass got it.
+    /// None if it has no answer. A writer's call has one only with its room.
     pub(super) async fn answer(
         &self,
         endpoint: Endpoint,
@@ -207,28 +171,26 @@ impl Caller {
 
     async fn call(&self, call: Bytes, _room: Reserved<'_>) -> Option<Bytes> {
         let began = Instant::now();
-        let admitted = match self.service.relay.admit(&call).await {
+        let admitted = match self.service.relay.admit(Some(self.key), &call).await {
             Ok(admitted) => admitted,
             Err(refusal) => return Some(self.decline(refusal)),
         };
         drop(call);
-        let key = self.key;
-        let reply = self.work(move |service| async move {
-            service.relay.work_on(admitted, |logs| service.permits.allow(key, logs)).await
-        });
+        let reply = self.work(move |service| async move { service.relay.work_on(admitted).await });
         let reply = reply.await;
         self.service.metrics.call_seconds.observe(began.elapsed().as_secs_f64());
         reply
     }
 
     async fn readers_call(&self, call: Bytes) -> Option<Bytes> {
-        let entry = match self.service.relay.admit_reader(&call) {
+        let key = Some(self.key);
+        let entry = match self.service.relay.admit_reader(key, &call) {
             Ok(entry) => entry,
             Err(reply) => return Some(self.decline(*reply)),
         };
-        let reply = self.work(|service| async move {
+        let reply = self.work(move |service| async move {
             entry.take_turn().await;
-            service.relay.serve_reader(&call).await
+            service.relay.serve_anyone(key, &call).await
         });
         reply.await
     }
@@ -246,8 +208,8 @@ impl Caller {
 
     fn decline(&self, reply: Reply) -> Bytes {
         match reply {
-            Reply::Full(_) if self.obeys => self.service.metrics.overloaded.inc(),
-            Reply::Full(_) | Reply::Busy => return self.turn_away(),
+            Reply::Full(_) | Reply::Busy => self.service.metrics.overloaded.inc(),
+            Reply::Unproven => self.service.metrics.unauthorized.inc(),
             _ => 0,
         };
         codec::encode(&reply)

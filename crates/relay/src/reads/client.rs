@@ -1,6 +1,5 @@
 //! The caller's end of a read. Whatever a relay cannot do, the caller does in the bucket.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
@@ -8,23 +7,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use ledgerline_bucket::{Hedging, Objects};
+use ledgerline_bucket::{Access, Objects};
 use ledgerline_commit::Delivery;
 use ledgerline_format::{
-    self as format, Checkpoint, Commit, Error, FileName, LogId, Mark, Result, TableId, codec,
-    layout,
+    self as format, Checkpoint, Commit, Error, FileName, LogId, Mark, Result, TableId,
 };
 use ledgerline_log::{Description, Limit, Lookup, PieceSource, Remote, Report, Target};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::feeds::LONGEST_HOLD;
-use super::{Challenge, Findings, Found, LARGEST_RANGE, Query, Read};
+use super::{Found, LARGEST_RANGE, Query, Read};
 use crate::admission::Priority;
 use crate::pings::stay_awake;
-use crate::rights::{Control, Lapses, OwnWatchwords};
-use crate::roster::Roster;
-use crate::route::MOST_PROOFS;
+use crate::rights::Door;
 use crate::{Call, Member, Relays, Reply};
 
 /// The least that a read waits for the roster.
@@ -37,8 +33,6 @@ const FIRST_PING_AFTER: Duration = Duration::from_millis(100);
 const FIRST_PING_TIMEOUT: Duration = Duration::from_millis(250);
 /// How often a process that reads, and has no relay to ask, looks for one.
 const SEARCH_EVERY: Duration = Duration::from_secs(15);
-/// A relay that seems to serve another lake is not asked for this long.
-const SHUN: Duration = Duration::from_secs(60);
 const BEHIND_PAUSE: Duration = Duration::from_secs(2);
 const BUSY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -49,10 +43,6 @@ pub(crate) struct Reader {
     objects: Objects,
     relays: Arc<Relays>,
     state: Mutex<State>,
-    watchwords: OwnWatchwords,
-    lapses: Lapses,
-    /// Held while reading the roster for its nonces.
-    renewing: tokio::sync::Mutex<()>,
 }
 
 #[derive(Debug, Default)]
@@ -61,29 +51,13 @@ struct State {
     searched: Option<Instant>,
     /// Whether any relay answers this process, once that is known.
     reaches: Option<bool>,
-    standings: BTreeMap<Member, Standing>,
     /// Stands for a log, whose relay is the one that this process asks for names and files.
     home: Option<TableId>,
 }
 
-/// Whether a relay serves this process's bucket.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Standing {
-    Proven,
-    Shunned(Instant),
-}
-
 impl Reader {
     pub fn new(objects: Objects, relays: Arc<Relays>) -> Arc<Self> {
-        Arc::new_cyclic(|me| Self {
-            me: me.clone(),
-            watchwords: OwnWatchwords::new(objects.clone()),
-            lapses: Lapses::new(objects.clone(), Control::Get),
-            objects,
-            relays,
-            state: Mutex::default(),
-            renewing: Default::default(),
-        })
+        Arc::new_cyclic(|me| Self { me: me.clone(), objects, relays, state: Mutex::default() })
     }
 
     /// Reads the roster in the background, and pings a relay if none has answered.
@@ -142,27 +116,15 @@ impl Reader {
     }
 
     async fn ask_in_turn(&self, log: TableId, query: Query) -> Option<Found> {
-        let (mut is_roster_new, mut proofs) = (false, 0);
+        let (mut is_roster_new, mut door) = (false, Door::Bookmark);
         loop {
             let relay = self.relays.owner(log.into()).await?;
-            let is_proven = match self.state.lock().standings.get(&relay) {
-                Some(Standing::Shunned(at)) if at.elapsed() < SHUN => return None,
-                standing => standing == Some(&Standing::Proven),
-            };
+            let voucher = self.relays.sign(&relay, query.subject(), door).await?;
             if let Query::Description(table) = query {
-                self.prepare_to_write(table, &relay);
+                self.relays.note_opening(table.into(), &relay);
             }
-            let needs_proof = !is_proven && !query.is_guess();
-            let sent = Instant::now();
-            let challenge = needs_proof.then_some(Challenge {});
-            let watchword = query.subject().and_then(|log| self.watchwords.get(log));
-            let call = Call::Read(Read {
-                query: query.clone(),
-                nonces: self.relays.nonces(),
-                challenge,
-                watchword,
-                has_watchwords: true,
-            });
+            let (sent, nonces) = (Instant::now(), self.relays.nonces());
+            let call = Call::Read(Read { query: query.clone(), nonces, voucher });
             let delivery = Delivery::default();
             let reply = tokio::select! {
                 biased;
@@ -174,22 +136,18 @@ impl Reader {
                 self.state.lock().reaches = Some(true);
             }
             match reply {
-                Some(Reply::Findings(Findings { found, echo })) => {
-                    return (!needs_proof || self.judge(&relay, echo).await).then_some(found);
-                }
-                Some(Reply::Unproven) if proofs < MOST_PROOFS => {
-                    let log = query.subject()?;
-                    self.lapses
-                        .bound(&[log], self.watchwords.replace(log, watchword))
-                        .await?
-                        .ok()?;
-                    proofs += 1;
+                Some(Reply::Found(found)) => return Some(found),
+                Some(Reply::NoDoor) if door == Door::Bookmark => door = Door::FirstSegment,
+                Some(Reply::Foreign) => {
+                    self.relays.claims.stop_signing();
+                    return None;
                 }
                 Some(Reply::Stranger) if is_roster_new => {
-                    self.note(&relay, Standing::Shunned(Instant::now()));
+                    self.relays.claims.stop_signing_to(Access::Read);
+                    return None;
                 }
                 Some(Reply::Stranger) => {
-                    self.renew_nonces(|read| read > sent, self.relays.read_roster()).await?;
+                    self.relays.renew_nonces(sent).await.then_some(())?;
                     is_roster_new = true;
                 }
                 Some(Reply::Busy) if query.is_for_writer() => self.objects.pause(BUSY_PAUSE).await,
@@ -197,39 +155,6 @@ impl Reader {
                 None => tokio::task::yield_now().await,
             }
         }
-    }
-
-    /// Reads the roster, unless the time of its last reading will do.
-    async fn renew_nonces(
-        &self,
-        will_do: impl Fn(Instant) -> bool,
-        read: impl Future<Output = Result<Roster>>,
-    ) -> Option<()> {
-        let _alone = self.renewing.lock().await;
-        if !self.relays.read_at().is_some_and(will_do) {
-            read.await.ok()?;
-        }
-        Some(())
-    }
-
-    /// Overlaps the opening of a table with what a commit to it would need.
-    fn prepare_to_write(&self, table: TableId, relay: &Member) {
-        if self.relays.note_opening(table.into(), relay)
-            && let Some(me) = self.me.upgrade()
-        {
-            let relay = relay.clone();
-            tokio::spawn(async move { me.follow_forecast(table, relay).await });
-        }
-    }
-
-    fn follow_forecast(&self, table: TableId, relay: Member) -> BoxFuture<'_, ()> {
-        Box::pin(async move {
-            if let Some(Found::WillWrite(true)) = self.ask(table, Query::Forecast).await {
-                // Any call has the pass written and checked. A failure says nothing of the relay.
-                let ping = self.relays.network.call(&relay, codec::encode(&Call::Ping));
-                let _ = timeout(READ_PATIENCE, ping).await;
-            }
-        })
     }
 
     /// Waits until a read that no relay has answered may go to the bucket. It may not while its relay
@@ -297,30 +222,6 @@ impl Reader {
         }
         std::future::pending().await
     }
-
-    /// Whether a relay's answer to a challenge shows that it serves this process's bucket.
-    async fn judge(&self, relay: &Member, echo: Option<[u8; 32]>) -> bool {
-        let is_proven = match echo {
-            Some(name) => match self.objects.get(&layout::pass(&name), None, Hedging::Prompt).await
-            {
-                Ok(found) => found.is_some(),
-                Err(_) => return false,
-            },
-            None => false,
-        };
-        self.note(
-            relay,
-            if is_proven { Standing::Proven } else { Standing::Shunned(Instant::now()) },
-        );
-        is_proven
-    }
-
-    fn note(&self, relay: &Member, standing: Standing) {
-        let listed = self.relays.listed();
-        let standings = &mut self.state.lock().standings;
-        standings.retain(|other, _| listed.contains(other));
-        standings.insert(relay.clone(), standing);
-    }
 }
 
 impl Remote for Reader {
@@ -332,7 +233,8 @@ impl Remote for Reader {
 
     fn is_present(&self) -> Option<bool> {
         let reaches = self.state.lock().reaches != Some(false);
-        self.relays.serve_readers().map(|serve| serve && reaches)
+        let can_ask = reaches && self.relays.claims.may_sign(Access::Read);
+        self.relays.serve_readers().map(|serve| serve && can_ask)
     }
 
     fn guess<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Option<TableId>> {

@@ -14,8 +14,8 @@ use ledgerline_format::{
 use ledgerline_log::Carried;
 use tokio::time::timeout;
 
+use super::Found;
 use super::cache::{Cache, Key};
-use super::{Findings, Found};
 use crate::Reply;
 
 /// A longer file is left to each subscriber.
@@ -69,7 +69,7 @@ impl Encloser {
         }
         let enclosed = by_object.into_iter().map(|(key, files)| self.enclose(key, files, &carried));
         let _ = timeout(PATIENCE, join_all(Vec::from_iter(enclosed))).await;
-        codec::encode(&Reply::Findings(Findings { found: Found::Commits(Some(taken)), echo: None }))
+        codec::encode(&Reply::Found(Found::Commits(Some(taken))))
     }
 
     /// Whoever gets a file that this fails to enclose reads it from the bucket, and meets any error.

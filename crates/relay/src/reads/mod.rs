@@ -3,18 +3,15 @@
 //! A relay answers only from a look at the bucket that began after the call arrived. So an answer is
 //! as fresh as the bucket's, however long the relay was frozen or cut off, and whoever commits.
 //!
-//! Each side first needs a proof. The caller shows a [nonce](nonces) from the roster, and the
-//! [watchword](crate::rights) of the log that it asks about.
-//! The relay shows that it serves the caller's bucket, and not the original of a copy.
+//! Each call brings a nonce from the roster, and a [voucher](crate::rights) for the log that it asks
+//! about. That is signed for the caller's address, so a copy's callers are not told of its original.
 
 mod cache;
 mod client;
 mod enclose;
 mod feeds;
-mod forecast;
 mod heads;
 mod looks;
-mod nonces;
 mod server;
 mod verdicts;
 
@@ -26,10 +23,9 @@ use ledgerline_log::{Description, Limit, Lookup, Report, Target};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::client::Reader;
-pub(crate) use self::nonces::Nonce;
 pub(crate) use self::server::Reads;
 pub(crate) use self::verdicts::{Inquiry, Rulings};
-use crate::rights::Word;
+use crate::rights::{Nonce, Voucher};
 
 /// The most bytes of an object that one call may ask for.
 const LARGEST_RANGE: u64 = 1 << 20;
@@ -40,14 +36,7 @@ pub(crate) struct Read {
     query: Query,
     /// Those of the caller's roster.
     nonces: Vec<Nonce>,
-    /// Present until the caller knows that this relay serves its bucket.
-    challenge: Option<Challenge>,
-    /// That of the log which the query is about, if the caller has read it.
-    #[serde(default, with = "serde_bytes")]
-    watchword: Option<Word>,
-    /// Whether the caller reads watchwords, and so knows [`crate::Reply::Unproven`].
-    #[serde(default)]
-    has_watchwords: bool,
+    voucher: Voucher,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,8 +44,6 @@ pub(crate) struct Read {
 enum Query {
     /// Which table had this name a while ago? Any relay may be asked.
     Name(String),
-    /// I am a new process, and am opening a table. Will I write?
-    Forecast,
     /// What are this table's name and definition?
     Description(TableId),
     /// What is this table's head? I need only the commits that this target does, if any.
@@ -71,27 +58,11 @@ enum Query {
     File { table: TableId, name: FileName, range: Option<Range<u64>> },
 }
 
-/// Asks a relay to show that it serves the caller's bucket.
-///
-/// A copy of a lake has every byte that the original had, the roster too. So the relay writes an
-/// *echo*, an empty object that the caller must find.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Challenge {}
-
 /// The answer to a [`Read`].
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Findings {
-    found: Found,
-    /// Names the echo, as a public key names a pass.
-    #[serde(with = "serde_bytes")]
-    echo: Option<[u8; 32]>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum Found {
+pub(crate) enum Found {
     Table(Option<TableId>),
-    WillWrite(bool),
     Description(Description),
     Head(Report),
     Past(Content),
@@ -116,7 +87,7 @@ impl Read {
         if let Query::Commits { hold, .. } = self.query { Some(hold) } else { None }
     }
 
-    /// Whether a commit may be waiting for it. A writer opens its table before it has a pass.
+    /// Whether a commit may be waiting for it. A writer opens its table before it has a grant.
     pub fn is_for_writer(&self) -> bool {
         self.query.is_for_writer()
     }
@@ -124,25 +95,19 @@ impl Read {
 
 impl Query {
     /// The log that its answer tells of.
-    fn subject(&self) -> Option<LogId> {
+    fn subject(&self) -> LogId {
         match self {
-            Self::Forecast => None,
-            Self::Name(_) | Self::Excerpt(_) => Some(LogId::Lake),
+            Self::Name(_) | Self::Excerpt(_) => LogId::Lake,
             Self::Description(table)
             | Self::Head { table, .. }
             | Self::Past { table, .. }
             | Self::Commits { table, .. }
-            | Self::File { table, .. } => Some((*table).into()),
+            | Self::File { table, .. } => (*table).into(),
         }
     }
 
     fn is_for_writer(&self) -> bool {
-        matches!(self, Self::Name(_) | Self::Forecast | Self::Description(_))
+        matches!(self, Self::Name(_) | Self::Description(_))
             || matches!(self, Self::Excerpt(lookup) if lookup.is_for_writer)
-    }
-
-    /// Whether a wrong answer would cost only time.
-    fn is_guess(&self) -> bool {
-        matches!(self, Self::Name(_) | Self::Forecast)
     }
 }

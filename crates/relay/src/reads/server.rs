@@ -1,13 +1,14 @@
 //! The relay's end of a read.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryFutureExt;
-use futures::future::{BoxFuture, ok, try_join};
-use ledgerline_bucket::{Cause, Hedging};
+use futures::future::{BoxFuture, ready};
+use ledgerline_bucket::Hedging;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{Content, Error, FileName, LogId, Result, TableId, codec};
 use ledgerline_log::{Description, Head, Log, Logs};
@@ -16,84 +17,50 @@ use tokio::sync::Semaphore;
 use super::cache::{Cache, Key};
 use super::enclose::Encloser;
 use super::feeds::Feeds;
-use super::forecast::Forecast;
 use super::looks::{Caller, Looks};
-use super::nonces::Nonces;
 use super::verdicts::Inquiries;
-use super::{Findings, Found, LARGEST_RANGE, Nonce, Query, Read};
-use crate::rights::{Control, Lapses, Watchwords};
-use crate::sharing::{Sharing, Until};
+use super::{Found, LARGEST_RANGE, Query, Read};
+use crate::rights::Rights;
 use crate::{Relays, Reply};
 
 /// More reads than this are refused at once. Those that writers wait for do not count.
 const READS_AT_ONCE: usize = 1024;
 const ABSENCE: Duration = Duration::from_secs(1);
-const ECHOES_AT_ONCE: usize = 2;
-const ECHO_GAP: Duration = Duration::from_millis(50);
 /// A relay that is asked for names reads the lake log at least this often.
 const NAMES_LIFE: Duration = Duration::from_secs(2);
 
 /// Answers reads, and opens the logs that commits need.
 #[derive(Debug)]
 pub(crate) struct Reads {
-    pub forecast: Forecast,
     pub(super) logs: Logs,
     pub(super) looks: Looks,
     pub(super) cache: Cache,
     pub(super) feeds: Feeds,
     pub(super) relays: Arc<Relays>,
     pub(super) inquiries: Inquiries,
-    nonces: Nonces,
-    watchwords: Watchwords,
-    lapses: Lapses,
-    echoes: Sharing<Cause, [u8; 32]>,
+    rights: Arc<Rights>,
     places: Semaphore,
 }
 
 /// What a query has found.
 enum Prepared {
     Own(Found),
-    /// An encoded reply with no echo, which many callers get.
+    /// An encoded reply, which many callers get.
     Shared(Bytes),
 }
 
-impl Prepared {
-    fn with_echo(self, echo: Option<[u8; 32]>) -> Result<Bytes> {
-        let found = match self {
-            Self::Own(found) => found,
-            Self::Shared(reply) if echo.is_none() => return Ok(reply),
-            Self::Shared(reply) => match codec::decode(&reply) {
-                Ok(Reply::Findings(findings)) => findings.found,
-                _ => return Err(Error::Unsupported("the reply cannot take an echo".to_owned())),
-            },
-        };
-        Ok(codec::encode(&Reply::Findings(Findings { found, echo })))
-    }
-}
-
 impl Reads {
-    pub fn new(logs: Logs, relays: Arc<Relays>) -> Arc<Self> {
+    pub fn new(logs: Logs, relays: Arc<Relays>, rights: Arc<Rights>) -> Arc<Self> {
         Arc::new(Self {
-            forecast: Forecast::new(),
             feeds: Feeds::new(Encloser::new(logs.objects().clone())),
-            watchwords: Watchwords::new(logs.objects().clone()),
-            lapses: Lapses::new(logs.objects().clone(), Control::Get),
             logs,
             looks: Looks::new(),
             cache: Cache::new(),
             relays,
             inquiries: Inquiries::new(),
-            nonces: Nonces::default(),
-            echoes: Sharing::new(ECHOES_AT_ONCE),
+            rights,
             places: Semaphore::new(READS_AT_ONCE),
         })
-    }
-
-    /// What the roster should hold in place of `listed`, by the relay that has this rank in it.
-    pub fn renew_nonces(self: &Arc<Self>, listed: &[Nonce], rank: usize) -> Vec<Nonce> {
-        // Every first call needs the lake's names.
-        self.open_soon(LogId::Lake);
-        self.nonces.renew(listed, rank, self.logs.objects().env())
     }
 
     /// Opens a log in its turn, unless it is open. Whoever goes on to use it will meet any error.
@@ -110,30 +77,18 @@ impl Reads {
     }
 
     /// The answer to a read that asks only for a guess, if that needs no request.
-    #[cfg(feature = "http")]
     pub fn guess_from_memory(&self, read: &Read) -> Option<Reply> {
-        (read.query.is_guess() && read.challenge.is_none()).then_some(())?;
-        self.nonces.age(&read.nonces).filter(|_| self.unproven(read).is_none())?;
-        let found = match &read.query {
-            Query::Name(name) => {
-                let lake = Some(self.logs.lake()).filter(|lake| lake.staleness() <= NAMES_LIFE)?;
-                Found::Table(Some(lake.cached()?.state.catalog.table(name).ok()?))
-            }
-            Query::Forecast => Found::WillWrite(self.forecast.note_newcomer()),
-            _ => return None,
-        };
-        Some(Reply::Findings(Findings { found, echo: None }))
+        let Query::Name(name) = &read.query else { return None };
+        self.rights.check_nonces(&read.nonces).ok()?;
+        self.rights.may_read(LogId::Lake, &read.voucher).then_some(())?;
+        let lake = Some(self.logs.lake()).filter(|lake| lake.staleness() <= NAMES_LIFE)?;
+        Some(Reply::Found(Found::Table(Some(lake.cached()?.state.catalog.table(name).ok()?))))
     }
 
     /// The encoded reply.
     pub async fn answer(self: &Arc<Self>, read: Read) -> Result<Bytes> {
-        if self.nonces.age(&read.nonces).is_none() {
-            let lapsed = || Reply::Failed("the roster's nonces have run out".to_owned());
-            let reply = if self.nonces.have_lapsed() { lapsed() } else { Reply::Stranger };
-            return Ok(codec::encode(&reply));
-        }
-        if !read.has_watchwords {
-            return Ok(codec::encode(&Reply::to_older_release()));
+        if let Err(refusal) = self.rights.check_nonces(&read.nonces) {
+            return Ok(codec::encode(&*refusal));
         }
         let is_limited = !read.is_for_writer();
         let places = if read.hold().is_some() { &self.feeds.places } else { &self.places };
@@ -143,43 +98,28 @@ impl Reads {
             return Ok(full());
         }
         let caller = if is_limited { Caller::Reader } else { Caller::Writer };
-        if let Some(log) = self.unproven(&read) {
-            let check = caller.cause().scope(Box::pin(self.check(log, &read, caller)));
-            match self.lapses.bound(&[log], check).await.transpose()? {
-                Some(true) => {}
-                Some(false) => return Ok(codec::encode(&Reply::Unproven)),
-                // The check may only be waiting for the log to be opened.
-                None if !self.logs.has_read(log) => {
-                    self.open_soon(log);
-                    return Ok(full());
-                }
-                None => return Ok(codec::encode(&Reply::unchecked())),
+        caller.cause().scope(self.find_if_allowed(read)).await
+    }
+
+    /// The store judges the right during the look, of which not even an error is told until then.
+    async fn find_if_allowed(self: &Arc<Self>, Read { query, voucher, .. }: Read) -> Result<Bytes> {
+        let mut check = pin!(self.rights.vouchers.check_reader(query.subject(), &voucher));
+        let mut find = self.find(query);
+        let refusal = tokio::select! {
+            biased;
+            refusal = &mut check => refusal?,
+            found = &mut find => {
+                find = Box::pin(ready(found));
+                check.await?
             }
-        }
-        let echo = async {
-            if read.challenge.is_none() { Ok(None) } else { Box::pin(self.echo()).await.map(Some) }
         };
-        let (found, echo) = caller.cause().scope(try_join(self.find(read.query), echo)).await?;
-        found.with_echo(echo)
-    }
-
-    /// The log that a read is about, unless its caller is known to have the right to read that.
-    fn unproven(&self, read: &Read) -> Option<LogId> {
-        read.query.subject().filter(|&log| !self.watchwords.accept(log, read.watchword))
-    }
-
-    /// Whether it has that right after all, by a watchword that another relay wrote.
-    async fn check(self: &Arc<Self>, log: LogId, read: &Read, caller: Caller) -> Result<bool> {
-        let table = match log {
-            LogId::Lake => None,
-            LogId::Table(table) => self.known_log(table).await.map(|_| Some(table))?,
-        };
-        let reads = self.clone();
-        let is_there = async move {
-            let Some(table) = table else { return Ok(()) };
-            reads.look(table, caller).await.map(drop)
-        };
-        self.watchwords.check(log, read.watchword, is_there).await
+        Ok(match refusal {
+            Some(refusal) => codec::encode(&refusal),
+            None => match find.await? {
+                Prepared::Own(found) => codec::encode(&Reply::Found(found)),
+                Prepared::Shared(reply) => reply,
+            },
+        })
     }
 
     fn has_no_room_to_open(&self, query: &Query) -> bool {
@@ -197,7 +137,6 @@ impl Reads {
         }
         match query {
             Query::Name(name) => own(async move { self.guess(&name).await }, Found::Table),
-            Query::Forecast => own(ok(self.forecast.note_newcomer()), Found::WillWrite),
             Query::Description(table) => own(self.describe(table), Found::Description),
             Query::Head { table, target } => own(self.report(table, target), Found::Head),
             Query::Past { table, limit, later } => {
@@ -218,16 +157,6 @@ impl Reads {
         }
     }
 
-    /// Writes an object that was not there when this call began. It is tidied away as a pass is.
-    async fn echo(&self) -> Result<[u8; 32]> {
-        let objects = self.logs.objects().clone();
-        let write = async move {
-            let name = std::array::from_fn(|_| objects.env().random() as u8);
-            objects.put(&layout::pass(&name), Bytes::new(), Hedging::Prompt).await.map(|()| name)
-        };
-        Ok(self.echoes.run(Cause::current(), Until::ItBegins(ECHO_GAP), write).await?.0)
-    }
-
     async fn guess(self: &Arc<Self>, name: &str) -> Result<Option<TableId>> {
         let (lake, named) = (self.logs.lake(), |it: Arc<Head>| it.state.catalog.table(name).ok());
         let Some(table) = named(self.looks.any(&lake).await?) else {
@@ -241,7 +170,7 @@ impl Reads {
     }
 
     async fn describe(&self, table: TableId) -> Result<Description> {
-        let _opening = self.forecast.note_opening();
+        let _opening = self.rights.forecast.note_opening();
         let (log, head) = self.look(table, Caller::Writer).await?;
         self.logs.describe_by(&log, head).await
     }

@@ -160,8 +160,8 @@ async fn inquire(relays: &Arc<Relays>, inquiry: Inquiry) -> Option<Rulings> {
         return None;
     }
     let (call, delivery) = (Call::Inquire(inquiry), Delivery::default());
-    match timeout(LONGEST_CALL, relays.call(&owner, &call, &delivery)).await {
-        Ok(Some(Reply::Rulings(rulings))) => Some(rulings),
+    match timeout(LONGEST_CALL, relays.call_with_rights(&owner, &call, &delivery)).await {
+        Ok(Ok(Some(Reply::Rulings(rulings)))) => Some(rulings),
         _ => None,
     }
 }

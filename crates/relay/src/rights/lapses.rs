@@ -1,5 +1,5 @@
-//! Giving up on a proof whose requests hang or fail while others succeed. Its caller then goes to the
-//! bucket, which needs no proof, and knows the caller's rights itself.
+//! Giving up on a proof whose requests hang or fail while others succeed. Its caller then tries
+//! another, or goes to the bucket, which needs no proof.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use crate::pings::stay_awake;
 /// A proof is given up once so many other requests in a row have succeeded, this far apart.
 const CONTROLS: u32 = 3;
 const BETWEEN_CONTROLS: Duration = Duration::from_secs(1);
-/// For this long nobody waits for that log's proofs, unless one succeeds.
+/// For this long no such proof is tried for that log.
 const LAPSE: Duration = Duration::from_secs(30);
 
 /// The kind of request that a proof is held against.
@@ -22,6 +22,8 @@ const LAPSE: Duration = Duration::from_secs(30);
 pub(crate) enum Control {
     Get,
     Put,
+    /// A put beside the log's segments. While that fails too, the bucket is no better a way.
+    Segment,
 }
 
 /// When one kind of proof was last given up, for each log.
@@ -37,49 +39,52 @@ impl Lapses {
         Self { objects, control, since: Mutex::default() }
     }
 
-    /// The result of a proof for these logs, unless it is given up. It must go on once it is polled.
-    pub async fn bound<T>(
-        &self,
-        logs: &[LogId],
-        proof: impl Future<Output = Result<T>>,
-    ) -> Option<Result<T>> {
-        let result = tokio::select! {
-            biased;
-            result = proof => result,
-            () = async { Box::pin(self.outwait(logs)).await } => return None,
-        };
-        if result.is_ok() {
-            self.since.lock().retain(|log, _| !logs.contains(log));
+    /// The result of a proof for this log, unless it is given up.
+    pub async fn bound<T, F>(&self, log: LogId, proof: impl Fn() -> F) -> Option<Result<T>>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        if self.since.lock().get(&log).is_some_and(|at| at.elapsed() < LAPSE) {
+            return None;
         }
-        Some(result)
+        // The first try may only have been sent before the store recovered.
+        let last_try = async {
+            self.outwait(log).await;
+            timeout(self.between_controls(), proof()).await.inspect_err(|_| self.note(log)).ok()
+        };
+        tokio::select! {
+            biased;
+            result = proof() => Some(result),
+            result = async { Box::pin(last_try).await } => result,
+        }
     }
 
-    /// Gives up on these logs' proofs for a while.
-    pub fn note(&self, logs: &[LogId]) {
+    /// Gives up on this log's proofs for a while.
+    pub fn note(&self, log: LogId) {
         let mut since = self.since.lock();
         since.retain(|_, at| at.elapsed() < LAPSE);
-        since.extend(logs.iter().map(|log| (*log, Instant::now())));
+        since.insert(log, Instant::now());
     }
 
-    async fn outwait(&self, logs: &[LogId]) {
-        let has_lapsed = |log| self.since.lock().get(log).is_some_and(|at| at.elapsed() < LAPSE);
-        if logs.iter().any(has_lapsed) {
-            return;
-        }
+    async fn outwait(&self, log: LogId) {
         let mut passed = 0;
         while passed < CONTROLS {
             // A proof that waits for its turn to be sent has not failed.
             self.objects.await_room().await;
-            stay_awake(BETWEEN_CONTROLS.max(self.objects.usual_write() * 4)).await;
-            passed = if self.passes_control().await { passed + 1 } else { 0 };
+            stay_awake(self.between_controls()).await;
+            passed = if self.passes_control(log).await { passed + 1 } else { 0 };
         }
-        self.note(logs);
     }
 
-    async fn passes_control(&self) -> bool {
+    fn between_controls(&self) -> Duration {
+        BETWEEN_CONTROLS.max(self.objects.usual_write() * 4)
+    }
+
+    async fn passes_control(&self, log: LogId) -> bool {
         let choice = self.objects.env().random();
         match self.control {
             Control::Put => self.objects.try_a_put(None, choice).await == Some(true),
+            Control::Segment => self.objects.try_a_put(Some((log, 0)), choice).await == Some(true),
             Control::Get => {
                 let key = layout::probe(choice);
                 let get = timeout(BETWEEN_CONTROLS, self.objects.bucket().get(&key, None));

@@ -1,106 +1,112 @@
-//! Proof that a caller may write a log: an object in its folder, named by the caller's public key.
+//! The proof of a writer that cannot sign: it puts the permit itself, and the relay gets it.
+//!
+//! The permit's name comes from a challenge, which nobody can foresee. So it is no older than that, by
+//! the relay's own monotonic clock, and it is not in any copy of the lake that was made before.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::try_join_all;
-use ledgerline_bucket::Objects;
+use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::{LogId, Result, layout};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use super::{LIFETIME, Sighting, write};
-use crate::sharing::{Sharing, Until};
+use super::lapses::{Control, Lapses};
+use super::{CallerKey, Digest, LIFETIME, digest, secret};
+use crate::{Member, Reply};
 
-/// A writer renews a permit that is this old in the background.
-const RENEW_AFTER: Duration = Duration::from_secs(35);
-/// It waits for that from this age on, or the permit could run out while a call is on its way.
-const USE_UNTIL: Duration = Duration::from_secs(50);
+/// Anyone who knows the relay's key can have it look for a permit.
+const AT_ONCE: usize = 256;
 
-/// The permits of one key pair, as its holder sees them.
-#[derive(Debug)]
-pub(crate) struct OwnPermits {
-    objects: Objects,
-    holder: [u8; 32],
-    written: Arc<Mutex<BTreeMap<LogId, Instant>>>,
-    writes: Sharing<LogId, ()>,
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Challenge {
+    /// How long after its start the relay made it.
+    made: Duration,
+    /// Binds that time to one caller, so that the relay need keep nothing.
+    #[serde(with = "serde_bytes")]
+    seal: Digest,
 }
 
-impl OwnPermits {
-    pub fn new(objects: Objects, holder: [u8; 32]) -> Self {
-        Self { objects, holder, written: Arc::default(), writes: Sharing::new(1) }
-    }
-
-    /// See [`crate::Network::permit`].
-    pub async fn renew(&self, logs: &[LogId], refused: Option<Instant>) -> Result<()> {
-        let mut lacking = Vec::new();
-        for &log in logs {
-            let written = self.written.lock().get(&log).copied();
-            match written.filter(|at| at.elapsed() < USE_UNTIL && Some(*at) > refused) {
-                None => lacking.push(self.write(log)),
-                Some(at) if at.elapsed() > RENEW_AFTER => drop(self.write(log).now_or_never()),
-                Some(_) => {}
-            }
-        }
-        try_join_all(lacking).await.map(drop)
-    }
-
-    /// Once polled, it goes on by itself.
-    async fn write(&self, log: LogId) -> Result<()> {
-        let (objects, written) = (self.objects.clone(), self.written.clone());
-        let key = layout::permit(log, &self.holder);
-        let work = async move {
-            let Sighting { at, .. } = write(&objects, &key).await?;
-            written.lock().insert(log, at);
-            Ok(())
-        };
-        self.writes.run(log, Until::ItEnds, work).await.map(drop)
+impl Challenge {
+    /// The key to put. It covers the relay, which so cannot pass on another relay's challenge.
+    pub(super) fn permit(&self, relay: &Member, log: LogId) -> String {
+        layout::permit(log, &digest("permit", relay, &[&self.seal]))
     }
 }
 
-type Holding = (LogId, [u8; 32]);
-
-/// All callers' permits, as a relay sees them.
-#[derive(Debug)]
 pub(crate) struct Permits {
+    /// How many it has found.
+    pub count: AtomicU64,
     objects: Objects,
-    seen: Arc<Mutex<BTreeMap<Holding, Sighting>>>,
-    checks: Sharing<Holding, bool>,
+    me: Member,
+    secret: [u8; 16],
+    started: Instant,
+    turns: Semaphore,
+    lapses: Lapses,
+    /// Those that it has found since it last tidied.
+    found: Mutex<Vec<String>>,
 }
 
 impl Permits {
-    pub fn new(objects: Objects) -> Self {
-        Self { objects, seen: Arc::default(), checks: Sharing::new(1) }
+    pub fn new(objects: Objects, me: Member) -> Self {
+        Self {
+            count: AtomicU64::new(0),
+            secret: secret(objects.env()),
+            started: Instant::now(),
+            turns: Semaphore::new(AT_ONCE),
+            lapses: Lapses::new(objects.clone(), Control::Get),
+            found: Mutex::default(),
+            objects,
+            me,
+        }
     }
 
-    /// Whether the holder of a key may write all of these logs.
-    pub async fn allow(&self, holder: [u8; 32], mut logs: Vec<LogId>) -> Result<bool> {
-        logs.retain(|&log| !self.seen.lock().get(&(log, holder)).is_some_and(Sighting::is_good));
-        let checks = logs.into_iter().map(|log| self.check((log, holder)));
-        Ok(!try_join_all(checks).await?.contains(&false))
+    pub fn challenge(&self, caller: CallerKey) -> Challenge {
+        self.challenge_at(self.started.elapsed(), caller)
     }
 
-    async fn check(&self, holding @ (log, holder): Holding) -> Result<bool> {
-        let (objects, seen) = (self.objects.clone(), self.seen.clone());
-        let work = async move {
-            let last = seen.lock().get(&holding).copied();
-            let sighting = Sighting::take(&objects, &layout::permit(log, &holder), last).await?;
-            seen.lock().insert(holding, sighting);
-            Ok(sighting.is_good())
-        };
-        Ok(self.checks.run(holding, Until::ItEnds, work).await?.0)
+    fn challenge_at(&self, made: Duration, caller: CallerKey) -> Challenge {
+        let parts = [&self.secret[..], &made.as_nanos().to_le_bytes(), &caller.unwrap_or_default()];
+        Challenge { made, seal: digest("challenge", &self.me, &parts) }
     }
 
-    /// Forgets and deletes those that nobody has used for minutes.
-    pub async fn tidy(&self) -> Result<()> {
-        let is_idle = |_: &Holding, it: &mut Sighting| it.at.elapsed() > LIFETIME * 3;
-        let idle = Vec::from_iter(self.seen.lock().extract_if(.., is_idle));
-        let keys = idle.iter().map(|((log, holder), _)| layout::permit(*log, holder));
-        self.objects.low_priority().delete_slowly(&Vec::from_iter(keys)).await
+    /// Until when the caller may write the log, or else the refusal to give.
+    pub async fn check(
+        &self,
+        caller: CallerKey,
+        log: LogId,
+        shown: Challenge,
+    ) -> Result<Result<Instant, Reply>> {
+        // The name is worked out anew, so a false seal leads only to an object that is not there.
+        let key = self.challenge_at(shown.made, caller).permit(&self.me, log);
+        if self.started.elapsed().checked_sub(shown.made).is_none_or(|age| age >= LIFETIME) {
+            return Ok(Err(Reply::Busy));
+        }
+        let _turn = self.turns.acquire().await;
+        let get = || self.objects.get(&key, None, Hedging::Prompt);
+        Ok(match self.lapses.bound(log, get).await.transpose()? {
+            Some(Some(_)) => {
+                self.count.fetch_add(1, Relaxed);
+                self.found.lock().push(key);
+                Ok(self.started + shown.made + LIFETIME)
+            }
+            Some(None) => Err(Reply::Stranger),
+            None => Err(Reply::Failed("the bucket fails the relay's gets of permits".to_owned())),
+        })
+    }
+
+    /// The permits to delete.
+    pub fn tidy(&self) -> Vec<String> {
+        std::mem::take(&mut self.found.lock())
     }
 }
 
-#[cfg(test)]
-mod tests;
+/// Shows no secret.
+impl std::fmt::Debug for Permits {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Permits").finish_non_exhaustive()
+    }
+}

@@ -5,15 +5,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use ledgerline_bucket::testing::{Faults, Faulty};
 use ledgerline_bucket::{Bucket, Env, Memory, Objects, Policy};
 use ledgerline_commit::{Options, Writer};
 use ledgerline_format::TableId;
 use ledgerline_relay::http::{Args, Http, serve};
-use ledgerline_relay::{Member, Network, Via, roster};
+use ledgerline_relay::{Health, Member, Network, Unreachable, Via, roster};
 use ledgerline_serve::Listen;
 use tokio::net::TcpSocket;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use ledgerline_kit::Process;
 
@@ -66,14 +67,52 @@ pub fn writer(memory: &Arc<Memory>) -> Process {
 }
 
 pub fn process(memory: &Arc<Memory>, via: Via, options: Options) -> Process {
+    process_over(Http::new(), memory, via, options)
+}
+
+pub fn process_over(
+    network: Arc<dyn Network>,
+    memory: &Arc<Memory>,
+    via: Via,
+    options: Options,
+) -> Process {
     let bucket = Faulty::new(memory.clone(), Env::system(), Faults::default());
-    let objects = objects(bucket.clone());
-    let network: Arc<dyn Network> = Http::new(objects.clone());
-    let process = Process::new(objects, bucket, via, Some(network));
+    let process = Process::new(objects(bucket.clone()), bucket, via, Some(network));
     Process {
         writer: Writer::new(process.logs.clone(), process.router.clone(), options),
         ..process
     }
+}
+
+/// A client that the relay has granted a log.
+pub async fn granted(memory: &Arc<Memory>) -> Arc<Http> {
+    let http = Http::new();
+    process_over(http.clone(), memory, Via::Relay, Options::default()).create("granted").await;
+    http
+}
+
+/// Hands over the calls that it is given, and sends nothing.
+#[derive(Debug)]
+struct Captor(mpsc::UnboundedSender<Bytes>);
+
+#[async_trait::async_trait]
+impl Network for Captor {
+    async fn call(&self, _: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
+        let _ = self.0.send(call);
+        std::future::pending().await
+    }
+
+    async fn health(&self, _: &Member) -> Option<Health> {
+        Some(Health { is_up: true, ..Health::default() })
+    }
+}
+
+/// The call by which a new writer would prove its right to a table.
+pub async fn proof_for(memory: &Arc<Memory>, table: TableId) -> Bytes {
+    let (tell, mut calls) = mpsc::unbounded_channel();
+    let me = process_over(Arc::new(Captor(tell)), memory, Via::Relay, Options::default());
+    me.staged(table).await;
+    calls.recv().await.unwrap()
 }
 
 /// A table's version, by the bucket alone.

@@ -27,6 +27,7 @@ mod refused_posts;
 mod relayed_reads;
 mod relays;
 mod resizing;
+mod rights;
 mod roster;
 mod slow_stores;
 mod stalled_puts;

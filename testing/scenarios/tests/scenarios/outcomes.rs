@@ -278,7 +278,11 @@ async fn a_release_that_lacks_a_writer_feature_adds_nothing_to_the_table() {
         // The receipt for the table's creation is written meanwhile.
         sleep(Duration::from_secs(5)).await;
         let folder = format!("tables/{table}/");
-        let before = world.memory.list(&folder, None).await.unwrap().len();
+        let objects = async || {
+            let listed = world.memory.list(&folder, None).await.unwrap();
+            listed.iter().filter(|it| !it.key.contains("/permits/")).count()
+        };
+        let before = objects().await;
 
         let actions =
             [claim(1), Action::Fence(Fence::default()), Action::Unpin(1), Action::Nothing];
@@ -298,6 +302,6 @@ async fn a_release_that_lacks_a_writer_feature_adds_nothing_to_the_table() {
             assert!(matches!(error, Some(Error::Unsupported(_))), "{via:?}: {error:?}");
         }
         me.logs.view(table, Target::Latest).await.unwrap();
-        assert_eq!(world.memory.list(&folder, None).await.unwrap().len(), before);
+        assert_eq!(objects().await, before);
     }
 }

@@ -8,14 +8,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledgerline_bucket::Cause;
 use ledgerline_bucket::testing::{Fault, Verb};
-use ledgerline_format::layout::{PASSES, ROSTER};
+use ledgerline_format::layout::ROSTER;
 use ledgerline_format::{Error, Filter};
 use ledgerline_kit::{Process, World};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
 use tokio::time::sleep;
 
-use crate::thin::{cold_reader, is_of_a_table, make_busy, quiet_lake, version};
+use crate::thin::{make_busy, quiet_lake, read_only, requests, version};
 use crate::{at_most, meets_its_limit_on_every_seed};
 
 /// A process that has found the relays, and fails the test if it reads a log.
@@ -40,11 +40,11 @@ fn a_cold_read_of_an_old_version_makes_four_requests_at_most() {
         for version in [0, 2, covered - 1, covered, covered + 1] {
             let expected = direct.logs.view(table, Target::Version(version)).await.unwrap();
             for target in [Target::Version(version), Target::AsOf(expected.mark.time)] {
-                let (reader, check) = cold_reader(&world);
+                let reader = read_only(&world);
                 let view = reader.writer.view_named("t", target).await.unwrap();
                 assert_eq!(view.mark, expected.mark);
                 assert_eq!(view.files(&Filter::ALL).await, expected.files(&Filter::ALL).await);
-                check()?;
+                at_most(4, requests(&reader), "requests")?;
             }
         }
         Ok(())
@@ -119,7 +119,7 @@ fn readers_come_back_to_relays_that_could_not_renew_the_nonces() {
         assert_eq!(version(&reader).await, 3);
         world.script(|_, _| None);
         sleep(Duration::from_secs(20)).await;
-        reader.bucket.script(|_, key| is_of_a_table(key).then_some(Fault::Rejected));
+        reader.bucket.script(|_, key| key.starts_with("tables/").then_some(Fault::Rejected));
         assert_eq!(version(&reader).await, 3);
         Ok(())
     });
@@ -155,26 +155,10 @@ fn only_the_lake_logs_relay_reads_that_log_for_a_busy_tables_readers() {
 fn a_relay_closes_a_quiet_tables_distant_past_for_a_reader_that_could() {
     meets_its_limit_on_every_seed(async |seed| {
         let (world, _) = quiet_lake(seed, true).await;
-        let ((reader, check), time) =
-            (cold_reader(&world), world.env().now() - Duration::from_mins(2));
+        let (reader, time) = (read_only(&world), world.env().now() - Duration::from_mins(2));
         let view = reader.writer.view_named("t", Target::AsOf(time)).await.unwrap();
         assert_eq!(view.mark.version, 3);
         assert!(view.reach.commits >= time);
-        check()
-    });
-}
-
-#[test]
-fn a_reader_whose_roster_is_old_needs_one_echo() {
-    meets_its_limit_on_every_seed(async |seed| {
-        let (world, table) = quiet_lake(seed, false).await;
-        let reader = world.newcomer();
-        assert_eq!(reader.logs.guess_table("t").await, Ok(Some(table)));
-        sleep(Duration::from_secs(40)).await;
-        let echoes = world.count_keys(Some(Verb::Put), PASSES.to_owned());
-        for _ in 0..2 {
-            assert_eq!((version(&reader).await, echoes.load(Relaxed)), (3, 1));
-        }
-        Ok(())
+        at_most(4, requests(&reader), "requests")
     });
 }

@@ -17,7 +17,7 @@ fn a_new_process_finds_its_relay_while_the_roster_is_throttled() {
         let (world, table) = quiet_lake(seed, true).await;
         let (me, began) = (world.newcomer(), Instant::now());
         me.bucket.script(|_, key| {
-            assert!(!crate::thin::is_of_a_table(key), "{key}");
+            assert!(!key.starts_with("tables/"), "{key}");
             (key == ROSTER).then_some(Fault::Throttled)
         });
         assert_eq!(me.writer.table_id("t").await, Ok(table));

@@ -1,6 +1,5 @@
 //! What a process beside a relay asks of the bucket, and what the relay asks for it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_bucket::{Cause, Hedging};
-use ledgerline_format::layout::{PASSES, ROSTER};
+use ledgerline_format::layout::ROSTER;
 use ledgerline_format::{Error, Filter, Segment, TableId};
 use ledgerline_kit::{Process, World};
 use ledgerline_log::Target;
@@ -60,33 +59,6 @@ pub async fn make_busy(world: &World, table: TableId) {
     sleep(Duration::from_secs(6)).await;
 }
 
-/// A new process that may only get, and a check that it has made four requests at most, apart from
-/// getting the watchwords of the lake and of one table, and the echoes of their relays.
-pub fn cold_reader(world: &World) -> (Process, impl Fn() -> Result<(), String> + use<>) {
-    let (reader, (asked, keys)) = (world.newcomer(), std::sync::mpsc::channel());
-    reader.bucket.script(move |verb, key| {
-        assert_eq!(verb, Verb::Get, "{key}");
-        asked.send(key.to_owned()).ok().and(None)
-    });
-    (reader, move || {
-        let (words, others): (Vec<_>, Vec<_>) =
-            keys.try_iter().partition(|key| key.ends_with("/watchword"));
-        // A slow one is sent twice.
-        at_most(3, words.len() as u64, "gets of watchwords")?;
-        let (echoes, others): (Vec<_>, Vec<_>) =
-            others.iter().partition(|it| it.starts_with(PASSES));
-        // Each may be hedged twice.
-        at_most(2 * 3, echoes.len() as u64, "gets of echoes")?;
-        at_most(2, BTreeSet::from_iter(echoes).len() as u64, "echoes")?;
-        at_most(4, others.len() as u64, "other requests")
-    })
-}
-
-/// Whether a key is of a table's, other than what proves the right to read it.
-pub fn is_of_a_table(key: &str) -> bool {
-    key.starts_with("tables/") && !key.ends_with("/watchword")
-}
-
 pub fn requests(process: &Process) -> u64 {
     let counts = process.bucket.take_counts();
     counts.gets + counts.creates + counts.puts + counts.deletes + counts.lists
@@ -106,15 +78,14 @@ pub async fn version(reader: &Process) -> u64 {
 }
 
 #[test]
-fn a_new_writer_reads_no_log_and_writes_nothing_but_its_pass() {
+fn a_new_writer_reads_no_log_and_writes_nothing() {
     meets_its_limit_on_every_seed(async |seed| {
         let (world, table) = quiet_lake(seed, true).await;
         let me = world.newcomer();
         me.bucket.script(|verb, key| {
             let guesses = [ROSTER, "lake/rosters/", "lake/labels/"];
             let is_guess = verb == Verb::Get && guesses.iter().any(|it| key.starts_with(it));
-            let is_proof = verb == Verb::Get && key.ends_with("/watchword");
-            assert!(is_guess || is_proof || key.starts_with(PASSES), "{verb:?} {key}");
+            assert!(is_guess, "{verb:?} {key}");
             None
         });
         assert_eq!(me.writer.table_id("t").await, Ok(table));
@@ -128,23 +99,23 @@ fn a_new_writer_reads_no_log_and_writes_nothing_but_its_pass() {
 fn a_cold_read_and_its_plan_make_four_requests_at_most() {
     meets_its_limit_on_every_seed(async |seed| {
         let (world, table) = quiet_lake(seed, true).await;
-        let (quiet, check) = cold_reader(&world);
+        let quiet = read_only(&world);
         assert_eq!(quiet.writer.table_id("t").await, Ok(table));
         let view = quiet.logs.view(table, Target::Latest).await.unwrap();
         assert_eq!(view.files(&Filter::ALL).await.unwrap().len(), 3);
-        check()?;
+        at_most(4, requests(&quiet), "requests for a quiet table")?;
 
         make_busy(&world, table).await;
-        let (busy, check) = cold_reader(&world);
+        let busy = read_only(&world);
         let view = busy.writer.view_named("t", Target::Latest).await.unwrap();
         assert!(!view.base.manifest.runs.is_empty());
         assert_eq!(view.files(&Filter::ALL).await.unwrap().len() as u64, view.mark.version);
-        check()
+        at_most(4, requests(&busy), "requests for a busy table")
     });
 }
 
 #[test]
-fn unhedged_a_cold_read_is_seven_requests_with_its_watchwords_and_echoes() {
+fn unhedged_a_cold_read_is_two_requests() {
     meets_its_limit_on_every_seed(async |seed| {
         let (world, table) = quiet_lake(seed, false).await;
         for is_busy in [false, true] {
@@ -154,7 +125,7 @@ fn unhedged_a_cold_read_is_seven_requests_with_its_watchwords_and_echoes() {
             let reader = world.newcomer();
             let view = reader.writer.view_named("t", Target::Latest).await.unwrap();
             assert_eq!(view.files(&Filter::ALL).await.unwrap().len() as u64, view.mark.version);
-            at_most(7, requests(&reader), "requests")?;
+            at_most(2, requests(&reader), "requests")?;
         }
         Ok(())
     });
@@ -171,7 +142,7 @@ fn a_crowd_shares_one_opening_and_its_looks() {
             me.writer.table_id("t").await.unwrap()
         };
         join_all(crowd.iter().map(write)).await;
-        // Each has to get the watchword.
+        // Each has credentials of its own, and so a voucher.
         at_most(150, gets.load(Relaxed) - crowd.len() as u64, "gets for 600 calls")
     });
 }
@@ -220,8 +191,8 @@ async fn a_reader_whose_credentials_are_revoked_is_soon_told_nothing() {
     let (world, table) = quiet_lake(1, true).await;
     let (revoked, idle) = (world.newcomer(), world.newcomer());
     assert_eq!((version(&revoked).await, version(&idle).await), (3, 3));
-    revoked.bucket.script(|_, _| Some(Fault::Rejected));
-    idle.bucket.script(|_, key| is_of_a_table(key).then_some(Fault::Rejected));
+    revoked.bucket.deny(|_, _| true);
+    idle.bucket.script(|_, key| key.starts_with("tables/").then_some(Fault::Rejected));
     sleep(Duration::from_secs(61)).await;
     assert!(matches!(revoked.logs.view(table, Target::Latest).await, Err(Error::Denied(_))));
     assert!(matches!(revoked.logs.describe(table).await, Err(Error::Denied(_))));
@@ -274,7 +245,7 @@ fn with_no_relay_opening_a_table_and_reading_it_fetch_its_summary_once() {
 }
 
 #[test]
-fn unhedged_a_new_handles_append_to_a_quiet_table_is_25_requests_in_all() {
+fn unhedged_a_new_handles_append_to_a_quiet_table_is_sixteen_requests_in_all() {
     meets_its_limit_on_every_seed(async |seed| {
         let (world, table) = quiet_lake(seed, false).await;
         let relays = world.count_keys(None, table.to_string());
@@ -282,20 +253,20 @@ fn unhedged_a_new_handles_append_to_a_quiet_table_is_25_requests_in_all() {
         assert_eq!(me.writer.table_id("t").await, Ok(table));
         me.append(&[table]).await.unwrap();
         sleep(Duration::from_secs(10)).await;
-        // The watchword is got, put and got, and the relay looks at the log before it writes one.
-        // The last is the get of the echo.
-        at_most(16 + 3 + 5 + 1, relays.load(Relaxed) + requests(&me), "requests")
+        at_most(16, relays.load(Relaxed) + requests(&me), "requests")
     });
 }
 
 #[test]
-fn a_pass_is_written_early_only_while_most_newcomers_write() {
+fn a_permit_is_put_early_only_while_most_newcomers_write() {
     meets_its_limit_on_every_seed(async |seed| {
         let (world, table) = quiet_lake(seed, true).await;
+        let permits = world.count_keys(Some(Verb::Put), format!("{table}/permits/"));
         let opening_writes = async |writes: bool| {
             let me = world.newcomer();
+            permits.store(0, Relaxed);
             me.writer.table_id("t").await.unwrap();
-            let has_written = me.bucket.take_counts().puts > 0;
+            let has_written = permits.load(Relaxed) > 0;
             if writes {
                 me.append(&[table]).await.unwrap();
             }

@@ -19,12 +19,12 @@ const EXPOSURE: f64 = 0.1;
 #[async_trait]
 impl Network for Process {
     async fn call(&self, to: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
-        self.send(to, Call { bytes: call, has_pass: true }).await
+        self.send(to, Call { bytes: call, is_writers: true }).await
     }
 
     async fn call_as_reader(&self, to: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
         let sent = Instant::now();
-        let reply = self.send(to, Call { bytes: call, has_pass: false }).await?;
+        let reply = self.send(to, Call { bytes: call, is_writers: false }).await?;
         self.world.count("relay: answered a reader");
         self.world.add("relay: answered a reader late", (sent.elapsed() > millis(500)).into());
         Ok(reply)
@@ -34,7 +34,7 @@ impl Network for Process {
 #[derive(Clone)]
 struct Call {
     bytes: Bytes,
-    has_pass: bool,
+    is_writers: bool,
 }
 
 impl Process {
@@ -99,7 +99,7 @@ async fn serve(process: Arc<Process>, call: Call) -> Option<Bytes> {
     let serving = async {
         process.stall(EXPOSURE).await;
         process.runs(EXPOSURE).await.then_some(())?;
-        let reply = match call.has_pass {
+        let reply = match call.is_writers {
             true => relay.serve(&call.bytes).await,
             false => relay.serve_reader(&call.bytes).await,
         };

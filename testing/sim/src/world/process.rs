@@ -13,7 +13,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use ledgerline_bucket::testing::Verb;
-use ledgerline_bucket::{Bucket, Creation, Env, Failure, Listed, Object, Objects, Policy};
+use ledgerline_bucket::{
+    Bucket, Creation, Env, Errand, Failure, Listed, Object, Objects, Policy, Redemption,
+};
 use ledgerline_commit::{Options, Writer};
 use ledgerline_format::{Action, LogId, Record, Segment, Time, codec};
 use ledgerline_log::{Logs, Observed};
@@ -256,9 +258,7 @@ impl Process {
             sleep(millis(300)).await;
             return Err(Failure::Transient("cut off".to_owned()));
         }
-        let is_kept_out = self.is_kept_from_tables.load(Relaxed) && key.starts_with("tables/");
-        let is_denied = self.is_read_only.load(Relaxed) && verb != Verb::Get;
-        if is_kept_out || is_denied || self.troubles.lock().refused > Instant::now() {
+        if self.is_denied(verb, key) {
             sleep(millis(20)).await;
             return Err(Failure::Rejected("expired".to_owned()));
         }
@@ -282,6 +282,12 @@ impl Process {
         }
         *self.date.lock() = date;
         reply
+    }
+
+    fn is_denied(&self, verb: Verb, key: &str) -> bool {
+        self.is_kept_from_tables.load(Relaxed) && key.starts_with("tables/")
+            || self.is_read_only.load(Relaxed) && verb != Verb::Get
+            || self.troubles.lock().refused > Instant::now()
     }
 
     /// Holds up one request or one reply, while the process runs on.
@@ -391,6 +397,31 @@ impl Bucket for Process {
         self.pass(Verb::List, prefix, self.world.bucket.list(prefix, after)).await
     }
 
+    /// One writer in five cannot sign, and the others share a few credentials.
+    async fn credential(&self) -> Option<[u8; 32]> {
+        let may_write = !matches!(self.role, Role::Reader | Role::Verifier)
+            && !self.is_denied(Verb::Put, "tables/");
+        let can_sign = !matches!(self.role, Role::Writer(_)) || self.number % 5 != 4;
+        let mut digest = self.world.store.credential().await.filter(|_| can_sign)?;
+        digest[..2].copy_from_slice(&[
+            if may_write { self.number % 3 } else { self.number } as u8,
+            may_write.into(),
+        ]);
+        Some(digest)
+    }
+
+    async fn sign(&self, errand: &Errand) -> Option<String> {
+        let (verb, voucher) = (errand.access.into(), self.world.store.sign(errand).await?);
+        let is_reader = matches!(self.role, Role::Reader | Role::Verifier);
+        let is_denied = self.is_denied(verb, &errand.key) || is_reader && verb != Verb::Get;
+        Some(if is_denied { voucher + " denied" } else { voucher })
+    }
+
+    async fn redeem(&self, errand: &Errand, voucher: &str) -> Result<Redemption, Failure> {
+        self.pass(errand.access.into(), &errand.key, self.world.bucket.redeem(errand, voucher))
+            .await
+    }
+
     fn dates_replies(&self) -> bool {
         self.world.plan.hazards.dates_replies
     }
@@ -425,6 +456,12 @@ trait Brief {
 }
 
 impl Brief for () {}
+
+impl Brief for Redemption {
+    fn brief(&self) -> &'static str {
+        if *self == Self::Granted { "granted" } else { "not granted" }
+    }
+}
 
 impl Brief for Vec<Listed> {}
 

@@ -5,7 +5,9 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use ledgerline_bucket::{Bucket, Creation, Env, Failure, Listed, Memory, Object};
+use ledgerline_bucket::{
+    Access, Bucket, Creation, Env, Errand, Failure, Listed, Memory, Object, Redemption,
+};
 use ledgerline_format::Time;
 use parking_lot::{Mutex, MutexGuard};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -114,6 +116,22 @@ impl Bucket for Store {
         self.witness(key, &bytes);
         self.wrote(key, bytes.clone());
         self.objects.put(key, bytes).await
+    }
+
+    async fn credential(&self) -> Option<[u8; 32]> {
+        self.objects.credential().await
+    }
+
+    async fn sign(&self, errand: &Errand) -> Option<String> {
+        self.objects.sign(errand).await
+    }
+
+    async fn redeem(&self, errand: &Errand, voucher: &str) -> Result<Redemption, Failure> {
+        let redemption = self.objects.redeem(errand, voucher).await?;
+        if (errand.access, redemption) == (Access::Write, Redemption::Granted) {
+            self.wrote(&errand.key, Bytes::new());
+        }
+        Ok(redemption)
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), Failure> {

@@ -1,5 +1,6 @@
 //! The S3 protocol. s3s parses and authenticates; whatever `offered` leaves out gets 501.
 
+mod access;
 mod body;
 mod call;
 mod contest;
@@ -13,13 +14,11 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
-use hyper::Method;
-use s3s::access::{S3Access, S3AccessContext};
-use s3s::auth::SimpleAuth;
 use s3s::dto::*;
 use s3s::service::{S3Service, S3ServiceBuilder};
-use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
+use s3s::{S3, S3Request, S3Response, S3Result};
 
+use self::access::Access;
 use self::call::Call;
 pub use self::call::HANG_UP;
 pub use self::contest::{Contests, Entrant};
@@ -27,50 +26,16 @@ pub use self::shed::turn_away;
 use crate::cloud::Verb;
 use crate::keys::Keys;
 use crate::node::Node;
-use crate::server::Caller;
 use crate::shard::Millis;
 
 type Reply<T> = S3Result<S3Response<T>>;
 
 pub fn service(node: Arc<Node>, buckets: Vec<String>, keys: &Keys) -> S3Service {
-    let mut auth = SimpleAuth::new();
-    auth.register(keys.access_key_id.clone(), keys.secret_access_key.as_str().into());
-    auth.register(
-        keys.read_only_access_key_id.clone(),
-        keys.read_only_secret_access_key.as_str().into(),
-    );
     let mut builder = S3ServiceBuilder::new(Front { node, buckets: buckets.clone() });
-    builder.set_auth(auth);
-    builder.set_access(Access { writer: keys.access_key_id.clone(), buckets });
+    let access = Access { keys: keys.clone(), buckets };
+    builder.set_auth(access.clone());
+    builder.set_access(access);
     builder.build()
-}
-
-struct Access {
-    writer: String,
-    buckets: Vec<String>,
-}
-
-#[async_trait]
-impl S3Access for Access {
-    async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
-        let signer = request
-            .credentials()
-            .ok_or_else(|| s3_error!(AccessDenied, "The request is not signed."))?;
-        if signer.access_key != self.writer
-            && ![Method::GET, Method::HEAD].contains(request.method())
-        {
-            return Err(s3_error!(AccessDenied, "This key may only read."));
-        }
-        if let Some(caller) = request.extensions_mut().get::<Arc<Caller>>() {
-            caller.recognise();
-        }
-        let is_known = |bucket| self.buckets.iter().any(|known| known == bucket);
-        if !request.s3_path().get_bucket_name().is_none_or(is_known) {
-            return Err(s3_error!(NoSuchBucket, "This store's buckets are fixed when it starts."));
-        }
-        let query = request.uri().query().unwrap_or_default();
-        offered::check(request.s3_op().name(), query, request.headers())
-    }
 }
 
 struct Front {

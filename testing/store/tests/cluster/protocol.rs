@@ -71,9 +71,14 @@ async fn what_is_not_allowed_is_refused_and_changes_nothing() {
         cluster.client_with(1, id, secret),
         cluster.client_with(1, cluster.text("access_key_id"), secret),
     );
+    let named = |id, secret| cluster.client_with(1, &format!("{id}-a"), &format!("{secret}-a"));
+    let writer = named(cluster.text("access_key_id"), cluster.text("secret_access_key"));
+    create(&writer, "other", "second").await.unwrap();
     let swap = PutMode::Update(UpdateVersion { e_tag: Some("\"0\"".into()), version: None });
     let key = "key".into();
+    writer.delete(&"other".into()).await.unwrap();
     for (result, code) in [
+        (named(id, secret).put(&key, "x".into()).await.map(drop), "AccessDenied"),
         (reader.put(&key, "x".into()).await.map(drop), "AccessDenied"),
         (reader.delete(&key).await, "AccessDenied"),
         (forger.put(&key, "x".into()).await.map(drop), "SignatureDoesNotMatch"),

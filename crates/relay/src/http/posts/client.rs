@@ -7,7 +7,6 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use reqwest::{Client, Response, redirect, retry};
 
-use super::OBEYS;
 use crate::http::seal::Identity;
 use crate::http::{Endpoint, LARGE_IDLE, LARGEST_MESSAGE, ORDINARY_CALL, unanswered, unsent};
 use crate::{Member, Unreachable};
@@ -40,7 +39,7 @@ impl Poster {
         let exchange = caller.request(relay.public_key, path)?;
         let call = exchange.seal(call).ok_or_else(|| unsent("the call is too large"))?;
         let post = self.client(address, call.len())?.post(format!("{address}{path}"));
-        let post = post.bearer_auth(hex::encode(exchange.ticket())).header(OBEYS, "1");
+        let post = post.bearer_auth(hex::encode(exchange.ticket()));
         let response = post.body(call).send().await.map_err(failed)?;
         let status = response.status();
         exchange.open(body(response).await?).ok_or_else(|| {

@@ -11,7 +11,6 @@ use futures::StreamExt;
 use ledgerline_serve::bearer;
 use tokio::time::timeout;
 
-use super::OBEYS;
 use crate::http::seal::Exchange;
 use crate::http::service::{Caller, Service};
 use crate::http::{Endpoint, LARGEST_MESSAGE, UPLOAD_TIMEOUT};
@@ -30,14 +29,13 @@ async fn handle(
     endpoint: Endpoint,
     headers: HeaderMap,
     body: Body,
-) -> Result<(StatusCode, Bytes), StatusCode> {
+) -> Result<Bytes, StatusCode> {
     let ticket = bearer(&headers).and_then(|it| hex::decode(it).ok()).unwrap_or_default();
     let exchange = service.accept(&ticket, endpoint.path()).ok_or(StatusCode::UNAUTHORIZED)?;
-    let caller = Caller::new(service, exchange.peer(), headers.contains_key(OBEYS));
+    let caller = Caller::new(service, exchange.peer());
     let answer = answer(&caller, &exchange, endpoint, body).await?;
-    let status = if answer.is_empty() { StatusCode::FORBIDDEN } else { StatusCode::OK };
     let sealed = caller.seal_in_turn(endpoint, answer, |answer| exchange.seal(answer)).await;
-    Ok((status, sealed.ok_or(StatusCode::INTERNAL_SERVER_ERROR)?))
+    sealed.ok_or(StatusCode::INTERNAL_SERVER_ERROR)
 }
 
 async fn answer(
@@ -48,15 +46,14 @@ async fn answer(
 ) -> Result<Bytes, StatusCode> {
     let mut room = None;
     if endpoint == Endpoint::Call {
-        if let Err(refusal) = caller.check_pass().await {
-            return Ok(refusal);
-        }
         let bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(LARGEST_MESSAGE as u64);
-        room = caller.reserve(bytes as usize);
-        if room.is_none() {
-            // A caller that is cut off while it sends would take the relay for dead.
-            let _ = timeout(UPLOAD_TIMEOUT, body.into_data_stream().count()).await;
-            return Ok(caller.turn_away());
+        match caller.reserve(bytes as usize) {
+            Ok(reserved) => room = Some(reserved),
+            Err(refusal) => {
+                // A caller that is cut off while it sends would take the relay for dead.
+                let _ = timeout(UPLOAD_TIMEOUT, body.into_data_stream().count()).await;
+                return Ok(refusal);
+            }
         }
     }
     let call = match endpoint {

@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::frame::{self, Header, Kind};
 use super::outbox::Outbox;
 use super::{PATH, PREFACE, READ_BUFFER};
-use crate::http::seal::{Exchange, Identity, PublicKey};
+use crate::http::seal::{Exchange, Identity};
 use crate::http::{Endpoint, LARGEST_MESSAGE, unanswered, unsent};
 use crate::{Member, Unreachable};
 
@@ -37,8 +37,6 @@ type Answer = Result<Bytes, Unreachable>;
 
 /// A connection, which is closed when this is dropped.
 pub struct Session {
-    /// Whose calls it carries.
-    pub caller: PublicKey,
     shared: Arc<Shared>,
     task: AbortOnDropHandle<()>,
 }
@@ -76,8 +74,7 @@ impl Session {
         let shared =
             Arc::new(Shared { exchange, outbox: Outbox::default(), state: Mutex::default() });
         let task = tokio::spawn(Connection(shared.clone()).run(address.to_owned()));
-        let (caller, task) = (caller.public_key(), AbortOnDropHandle::new(task));
-        Some(Arc::new(Self { caller, shared, task }))
+        Some(Arc::new(Self { shared, task: AbortOnDropHandle::new(task) }))
     }
 
     /// Whether its address has lately hung up on it without one sealed frame.

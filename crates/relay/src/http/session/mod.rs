@@ -5,7 +5,7 @@
 //! so an answer fits one call alone, just as that of a post does. Frames that are ready together are
 //! written together.
 //!
-//! An HTTP server hangs up on the preface, be it a proxy or a relay of 0.1.0. The caller then posts.
+//! An HTTP proxy hangs up on the preface. The caller then posts.
 
 mod client;
 mod frame;

@@ -19,10 +19,9 @@ use tokio_util::sync::CancellationToken;
 use super::frame::{self, Header, Kind};
 use super::outbox::Outbox;
 use super::{PATH, PREFACE, READ_BUFFER};
-use crate::Place;
 use crate::http::seal::{Exchange, OVERHEAD, TICKET_BYTES};
 use crate::http::service::{Caller, Reserved, Service};
-use crate::http::{Endpoint, ORDINARY_CALL, UPLOAD_TIMEOUT};
+use crate::http::{Endpoint, UPLOAD_TIMEOUT};
 
 /// No more is read from a caller with this many calls under way, or this many bytes of answers unread.
 const MOST_CALLS: usize = 16_384;
@@ -41,7 +40,7 @@ pub async fn serve(service: Arc<Service>, socket: Connection, draining: Cancella
     let ticket = opening.strip_prefix(PREFACE).unwrap_or_default();
     let Some(exchange) = service.accept(ticket, PATH) else { return };
     service.metrics.sessions.inc();
-    let caller = Caller::new(service, exchange.peer(), true);
+    let caller = Caller::new(service, exchange.peer());
     let session = Session { exchange, caller, outbox: Outbox::default() };
     let ended = tokio::select! {
         biased;
@@ -69,11 +68,8 @@ struct Session {
 /// What became of a frame's message.
 enum Received<'a> {
     Whole(Bytes, Option<Reserved<'a>>),
-    /// A call whose pass is yet to be checked. Pings come behind it, and must not wait for that.
-    Unchecked(Bytes, Place),
-    /// There was no room for it.
-    Skipped,
-    TooLarge,
+    /// It was not kept, and gets this answer, if any.
+    Skipped(Option<Bytes>),
 }
 
 impl Session {
@@ -123,11 +119,6 @@ impl Session {
             Header::read(from).await
         };
         let header = within(LONGEST_SILENCE, header).await?;
-        let is_call = header.kind == Kind::Ask(Endpoint::Call);
-        if is_call && header.length > ORDINARY_CALL {
-            // No ping shares a connection with large calls.
-            let _ = self.caller.check_pass().await;
-        }
         Ok((header, within(UPLOAD_TIMEOUT, self.take_in(header, from)).await?))
     }
 
@@ -135,16 +126,12 @@ impl Session {
     async fn take_in(&self, header: Header, from: &mut Reader) -> io::Result<Received<'_>> {
         let Self { exchange, caller, .. } = self;
         let room = match header.kind {
-            Kind::Ask(endpoint) if header.length > endpoint.largest() => Err(Received::TooLarge),
-            Kind::Ask(Endpoint::Call) if caller.is_known() => {
-                caller.reserve(header.length).map(Some).ok_or(Received::Skipped)
+            Kind::Ask(endpoint) if header.length > endpoint.largest() => {
+                Err(Received::Skipped(None))
             }
-            Kind::Ask(Endpoint::Call) => match caller.reserve_unchecked(header.length) {
-                Some(room) => {
-                    return Ok(Received::Unchecked(header.open(exchange, from).await?, room));
-                }
-                None => Err(Received::Skipped),
-            },
+            Kind::Ask(Endpoint::Call) => {
+                caller.reserve(header.length).map(Some).map_err(|it| Received::Skipped(Some(it)))
+            }
             Kind::Ask(_) => Ok(None),
             Kind::Cancel | Kind::KeepAlive if header.length == OVERHEAD => Ok(None),
             _ => return Err(io::Error::other("no caller sends such a frame")),
@@ -157,9 +144,9 @@ impl Session {
 
     /// Returns the call's number.
     async fn answer(&self, endpoint: Endpoint, number: u64, received: Received<'_>) -> u64 {
-        let answer = match self.admit(received).await {
-            Ok((call, room)) => self.caller.answer(endpoint, call, room).await,
-            Err(answer) => answer,
+        let answer = match received {
+            Received::Whole(call, room) => self.caller.answer(endpoint, call, room).await,
+            Received::Skipped(answer) => answer,
         };
         let seal = |answer: &[u8]| frame::seal(&self.exchange, Kind::Answer, number, answer);
         let sealed = answer.map(|answer| self.caller.seal_in_turn(endpoint, answer, seal));
@@ -168,28 +155,6 @@ impl Session {
             None => self.send(Kind::Failure, number, &[], false),
         }
         number
-    }
-
-    /// The call and its room, or else the answer to give instead.
-    async fn admit<'a>(
-        &'a self,
-        received: Received<'a>,
-    ) -> Result<(Bytes, Option<Reserved<'a>>), Option<Bytes>> {
-        let caller = &self.caller;
-        match received {
-            Received::Whole(call, room) => Ok((call, room)),
-            Received::Unchecked(call, _room) => {
-                caller.check_pass().await?;
-                let room = caller.reserve(call.len()).ok_or_else(|| caller.turn_away())?;
-                Ok((call, Some(room)))
-            }
-            // Its header may be forged, so it must not get a refusal, which would end the pass.
-            Received::Skipped => match caller.check_pass().await {
-                Ok(()) => Err(Some(caller.turn_away())),
-                Err(answer) => Err(Some(answer).filter(|it| !it.is_empty())),
-            },
-            Received::TooLarge => Err(None),
-        }
     }
 
     fn send(&self, kind: Kind, number: u64, message: &[u8], is_sign_of_life: bool) {

@@ -19,7 +19,7 @@ pub(crate) type Nonce = [u64; 2];
 
 /// The nonces that a relay has seen in its roster.
 #[derive(Debug, Default)]
-pub(super) struct Nonces(Mutex<Seen>);
+pub(crate) struct Nonces(Mutex<Seen>);
 
 #[derive(Debug, Default)]
 struct Seen {

@@ -1,8 +1,8 @@
 //! Whether a new process that opens a table is about to write to it.
 //!
-//! Its first commit must wait for its pass, which it could write while the table is being opened. But
+//! Its first commit must wait for the put of a permit, which can go while the table is being opened. But
 //! readers open tables too, and should write nothing. So a relay counts what its newcomers go on to do,
-//! and advises an early pass only while most of them write. See journal/thin-clients.md.
+//! and sends their vouchers early only while most of them write. See journal/thin-clients.md.
 
 use std::sync::Arc;
 use std::time::Duration;

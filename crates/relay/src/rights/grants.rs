@@ -1,0 +1,135 @@
+//! The relay's end of a writer's proof. What it grants, it checks from memory for each commit.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+
+use ledgerline_format::{LogId, Result};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use super::vouchers::Right;
+use super::{CallerKey, Evidence, Intent, LIFETIME, Nonce, Proof, RENEWED_WITH};
+use crate::{Relay, Reply};
+
+/// Until when each caller may write each log.
+#[derive(Debug, Default)]
+pub(crate) struct Grants(Mutex<BTreeMap<[u8; 32], BTreeMap<LogId, Instant>>>);
+
+impl Grants {
+    fn grant(&self, caller: CallerKey, log: LogId, until: Instant) -> Reply {
+        if let Some(caller) = caller {
+            let mut grants = self.0.lock();
+            let held = grants.entry(caller).or_default().entry(log).or_insert(until);
+            *held = until.max(*held);
+        }
+        Reply::Proven(until - Instant::now())
+    }
+
+    /// Whether the caller may write all of these logs.
+    pub fn allow(&self, caller: CallerKey, logs: &[LogId]) -> bool {
+        let (Some(caller), now) = (caller, Instant::now()) else { return true };
+        let grants = self.0.lock();
+        logs.iter().all(|log| grants.get(&caller).and_then(|its| its.get(log)) > Some(&now))
+    }
+
+    /// Whether the caller has lately been granted any log. No other may make the relay hold a large call.
+    #[cfg(feature = "http")]
+    pub fn knows(&self, caller: &[u8; 32]) -> bool {
+        self.0.lock().contains_key(caller)
+    }
+
+    fn tidy(&self) {
+        let now = Instant::now();
+        self.0.lock().retain(|_, logs| {
+            logs.retain(|_, until| now < *until);
+            !logs.is_empty()
+        });
+    }
+}
+
+impl Relay {
+    /// The answer to a proof, if that needs no request and no other thread.
+    pub(crate) fn grant_from_memory(&self, caller: CallerKey, proof: &Proof) -> Option<Reply> {
+        let Evidence::Voucher(voucher) = &proof.evidence else { return None };
+        self.rights.check_nonces(&proof.nonces).ok()?;
+        self.writer().logs().has_read(proof.log).then_some(())?;
+        self.relays.is_owner(proof.log).then_some(())?;
+        let left = self.rights.vouchers.left(Right::to_write(proof.log, voucher));
+        (left >= RENEWED_WITH).then(|| {
+            self.will_write(proof.intent);
+            self.rights.grants.grant(caller, proof.log, Instant::now() + left)
+        })
+    }
+
+    /// Judges a proof, and meanwhile makes ready for the commit that is to follow.
+    pub(crate) async fn grant(&self, caller: CallerKey, proof: Proof) -> Result<Reply> {
+        let (rights, Proof { log, evidence, intent, nonces }) = (&self.rights, proof);
+        let has_nonce = rights.check_nonces(&nonces);
+        let will_write = has_nonce.is_ok() && self.will_write(intent);
+        if will_write {
+            self.make_ready_for(log).await;
+        }
+        let until = match (evidence, has_nonce) {
+            (Evidence::Voucher(_), Err(refusal)) => Err(*refusal),
+            (Evidence::Voucher(voucher), Ok(())) => {
+                let right = Right::to_write(log, &voucher);
+                let refusal = match rights.vouchers.left(right) {
+                    left if left >= RENEWED_WITH => None,
+                    _ if will_write => rights.vouchers.check(right, &voucher).await?,
+                    _ => Some(Reply::Ready),
+                };
+                refusal.map_or(Ok(Instant::now() + rights.vouchers.left(right)), Err)
+            }
+            (Evidence::None, _) => Err(Reply::Challenge(rights.permits.challenge(caller))),
+            (Evidence::Permit(shown), _) => rights.permits.check(caller, log, shown).await?,
+        };
+        Ok(until.map_or_else(|refusal| refusal, |until| rights.grants.grant(caller, log, until)))
+    }
+
+    /// Counts the caller for the forecast, and says whether it will probably write.
+    fn will_write(&self, intent: Intent) -> bool {
+        intent == Intent::Write || self.rights.forecast.note_newcomer()
+    }
+
+    /// A newcomer has begun to write.
+    pub(crate) fn note_debut(&self, nonces: &[Nonce]) -> Reply {
+        if self.rights.check_nonces(nonces).is_ok() {
+            self.rights.forecast.note_writer();
+        }
+        Reply::Ready
+    }
+
+    /// Opens the log, or else proves this relay's own right to the one that has it, as a coordinator
+    /// must for each part. Nothing is done for an id that may have been made up.
+    async fn make_ready_for(&self, log: LogId) {
+        let lake = self.writer().logs().lake().cached();
+        if matches!(log, LogId::Table(it) if !lake.is_some_and(|lake| lake.state.catalog.knows(it)))
+        {
+            return;
+        }
+        match self.relays.owner(log).await {
+            Some(owner) => self.relays.prove_soon(&owner, log, Intent::Write),
+            None => self.reads.open_soon(log),
+        }
+    }
+
+    /// Forgets what has run out, and deletes the permits that have served. A full sweep takes the rest.
+    pub(crate) async fn keep_rights_tidy(&self) -> Infallible {
+        let (objects, rights) = (self.writer().objects().low_priority(), &self.rights);
+        let mut spent = Vec::new();
+        loop {
+            objects.pause(LIFETIME).await;
+            rights.grants.tidy();
+            // A round later, so that no late copy of a put follows its delete.
+            let served = [rights.vouchers.tidy(), rights.permits.tidy()].concat();
+            let mut old = std::mem::replace(&mut spent, served);
+            old.sort();
+            old.dedup();
+            if !old.is_empty()
+                && let Ok(Err(error)) = timeout(LIFETIME, objects.delete_slowly(&old)).await
+            {
+                tracing::warn!(%error, "old permits could not be deleted");
+            }
+        }
+    }
+}
