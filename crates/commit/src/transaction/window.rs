@@ -84,11 +84,16 @@ impl Window {
     /// Any time beyond the `longest` that the store's speed explains was a wait for a table.
     pub fn end(&self, turn: Turn, took: Duration, longest: Duration) {
         let state = &mut *self.state.lock();
-        if took < state.unloaded / 2 || turn.was_unloaded && self.taken(state) <= *TURNS.start() {
+        let is_unloaded = turn.was_unloaded && self.taken(state) <= *TURNS.start();
+        if took < state.unloaded / 2 || is_unloaded {
             state.unloaded = (state.unloaded * (MEMORY - 1) + took.min(longest)) / MEMORY;
         }
         state.prompt += usize::from(took <= PROMPT);
         state.is_trusted |= state.prompt >= *TURNS.start();
+        // More turns would end the measuring before the mean had caught up with a slower store.
+        if is_unloaded && took.min(longest) > SLOW.max(state.unloaded * 5 / 4) {
+            return;
+        }
         if took <= state.slow() {
             let is_in_demand = self.free.available_permits() < state.count / 2;
             let mut count = (state.count + usize::from(is_in_demand)).min(*TURNS.end());

@@ -53,15 +53,7 @@ fn slows_in_proportion_on(seeds: std::ops::Range<u64>) {
 
 #[test]
 fn a_much_slower_store_slows_transactions_no_more_than_in_proportion() {
-    slows_in_proportion_on(1..5);
-    slows_in_proportion_on(6..7);
-}
-
-/// A known issue: see `journal/bugs/narrow-link-held-its-writers.md`.
-#[test]
-#[should_panic = "a second, 1000 ms slower"]
-fn it_does_so_in_every_run_with_a_store_that_is_a_second_slower() {
-    slows_in_proportion_on(5..6);
+    slows_in_proportion_on(1..7);
 }
 
 #[test]
