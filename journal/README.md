@@ -5,7 +5,7 @@ One file for each design decision: the problem, the options and their figures, a
 made before any code. Its rules, as corrected since, are the numbered rules of [the format](../spec/format.md#writing).
 
 The key decisions are [one committer](one-committer.md), [relays](relays.md), [receipts](receipts.md), [thin clients](thin-clients.md), [carried files](carried-files.md),
-[two-round transactions](two-round-transactions.md), [open parts](open-parts.md), [changes by key](changes-by-key.md) and [redone statements](redone-statements.md).
+[two-round transactions](two-round-transactions.md), [open parts](closing-parts.md), [changes by key](changes-by-key.md) and [redone statements](redone-statements.md).
 
 Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, a *driver* a coordinator, a *trace* a write set and a *parcel* a chunk.
 
@@ -22,6 +22,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [driver.md](driver.md): why transactions collapsed with no relay, and the one writer that now drives them all.
 - [two-round-transactions.md](two-round-transactions.md): transactions that read nothing first, proposals that name one part, and the collapses that a cap had hidden.
 - [open-parts.md](open-parts.md): how writes take their versions ahead of undecided transactions, and what that costs transactions and readers.
+- [closing-parts.md](closing-parts.md): the same by default, with parts that are closed by a message, so that a verdict implies a final place.
 - [overload.md](overload.md): why 5,000 writers collapsed the lake, and the twelve changes against it.
 - [bounded-memory.md](bounded-memory.md): why servers' memory grew, and thirty minutes in which it did not.
 - [reactions-to-overload.md](reactions-to-overload.md): stalled puts, a slower store, a full link and a full store.

@@ -1,5 +1,7 @@
 # Writes go ahead of undecided parts
 
+This design has been replaced by [closing parts by a message](closing-parts.md).
+
 **Problem.** An append waited for the verdict of every part ahead of it (R6), and each verdict for every part ahead of its own (R5). At 1,000 transactions a second some table is always slow,
 so `fleet`'s appends took nearly as long as its transactions: a warm p99 of 275 ms in simulated time, where 200 are allowed.
 

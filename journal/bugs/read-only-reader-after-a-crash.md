@@ -11,3 +11,5 @@
 **Test.** `by_default_a_reader_that_may_not_write_reads_what_a_dead_coordinator_committed`. The tests of open parts now set the property.
 
 **Cost.** It was not measured again. In the design's simulation of 1,000 transactions a second, warm appends had a p99 of 275 ms without openings and 185 with them, and transactions 299 and 388. Under 40 a second nothing changes.
+
+**Since then** parts are [closed by a message](../closing-parts.md). That strands no reader, and is the default.

@@ -2,6 +2,7 @@
 
 use ledgerline_format::{
     Action, Answer, Entry, Position, Record, Ruling, Segment, State, Time, TxnId, Undecided,
+    Verdict,
 };
 
 /// The instant that a round copies: a head of the lake log, which was read before any table's.
@@ -41,8 +42,8 @@ impl Search<'_> {
     /// Takes in the next segment. Says whether a later one may matter.
     pub fn consider(&mut self, segment: &Segment) -> bool {
         let Self { cut, state, end } = self;
-        let is_open =
-            *end == Some(state.position) && state.queue.iter().any(|it| cut.leaves_open(it));
+        let is_open = *end == Some(state.position)
+            && state.open_parts().any(|it| cut.leaves_open(state, it, &[]));
         match cut.judge(segment) {
             Fate::Beyond => {
                 end.take_if(|_| cut.is_raised && segment.time <= cut.time);
@@ -62,10 +63,17 @@ impl Cut {
         Search { cut: self, state: state.clone(), end: Some(state.position) }
     }
 
-    /// Whether an entry may be a committed part that is still open, which no reader goes by (R21).
-    pub fn leaves_open(&self, entry: &Entry) -> bool {
-        let is_decided = entry.undecided().is_none_or(|it| self.lake.catalog.answer(it).is_some());
-        entry.opening().is_some() && is_decided && self.may_commit(entry)
+    /// Whether an open part may be committed, and lack its place in this state (R21). The lake log may
+    /// have forgotten its verdict, which can then be among the `old`.
+    pub fn leaves_open(&self, state: &State, entry: &Entry, old: &[Verdict]) -> bool {
+        let has_place = |it: &Verdict| entry.place_by(it).is_some_and(|at| at <= state.position);
+        let lacks_place = match entry.undecided().map(|it| (it, self.lake.catalog.answer(it))) {
+            Some((_, None)) => false,
+            Some((_, Some(Answer::Decided(verdict)))) => !has_place(&verdict),
+            Some((part, _)) => !old.iter().any(|it| it.decides(part) && has_place(it)),
+            None => true,
+        };
+        entry.is_open() && lacks_place && self.may_commit(entry)
     }
 
     /// Only the order of writes rests on the times here. That transactions are whole does not.

@@ -13,7 +13,7 @@ use ledgerline_bucket::{Creation, Hedging};
 use ledgerline_commit::{Local, Writer, explain};
 use ledgerline_format::upgrade::{CONSENT, Format, Required};
 use ledgerline_format::{Action, Error, Floor, LogId, Result, Table, TableId, codec, layout};
-use ledgerline_log::{Floors, Logs};
+use ledgerline_log::{Floors, Head, Logs};
 use ledgerline_manifest::Shape;
 use serde::Serialize;
 
@@ -181,9 +181,16 @@ impl Upgrade {
     }
 
     async fn raise_sound(&self, id: TableId) -> Result<Found> {
-        let Some(head) = self.writer.logs().unless_gone(id).await? else {
-            return Ok(Found::default());
+        let logs = self.writer.logs();
+        let is_open = |head: &Arc<Head>| head.state.open_parts().next().is_some();
+        let head = match logs.unless_gone(id).await {
+            // A committed part that was left open has no version until the record below (R21).
+            Err(error @ Error::Unavailable(_)) => {
+                Some(logs.log(id).cached().filter(is_open).ok_or(error)?)
+            }
+            head => head?,
         };
+        let Some(head) = head else { return Ok(Found::default()) };
         let was_old = head.state.format == Format::First;
         if was_old {
             if may_be_under_purge(&head.state.table) {

@@ -66,7 +66,8 @@
 //! A transaction writes a *part* in each of its tables, and then gets one *verdict* in the lake log.
 //! A part, and whatever follows it in its table, has no answer until that verdict is known. Verdicts
 //! never change, so the machine uses one as soon as it is told, and *notes* it in its next segment.
-//! An *open* part lets other writes go ahead of it, and has no answer until a segment has closed it.
+//! An *open* part lets other writes go ahead of it. Its ticket is the one answer that rests on more than
+//! the confirmed head: the machine *promises* that nothing more will pass. [`Openings`] has the argument.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -74,8 +75,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_format::{
-    Admission, Answer, Catalog, Change, Commit, Error, FileName, Lane, Position, Record, Request,
-    Segment, State, Time, TxnId, Undecided, Verdict, Write, admit,
+    Admission, Answer, Catalog, Change, Commit, Entry, Error, FileName, Lane, Openings, Position,
+    Question, Record, Request, Segment, State, Time, TxnId, Undecided, Verdict, Write, admit,
 };
 use ledgerline_log::{Floors, Head};
 
@@ -219,6 +220,9 @@ pub struct Machine {
     packed: BTreeMap<Number, (FileName, u64)>,
     /// The verdicts that it knows, for parts that the log has as undecided.
     verdicts: BTreeMap<TxnId, Verdict>,
+    openings: Openings,
+    /// Whether the claim under way lets a write pass an open part, whose ticket must wait for it.
+    is_passing: bool,
     /// Whether some request may have an answer that has not been looked for.
     has_news: bool,
     actions: VecDeque<Action>,
@@ -298,13 +302,26 @@ impl Machine {
         self.tip.as_ref().is_some_and(|tip| self.notes_for(&tip.state).next().is_some())
     }
 
-    /// Whether a segment with this time would close a part of the tip (R21).
-    pub fn would_close(&self, now: impl Fn() -> Time) -> bool {
-        let first = self.tip.as_ref().and_then(|tip| tip.state.open_parts().last());
-        first.is_some_and(|(entry, opening)| {
-            opening.until <= now()
-                || entry.undecided().is_some_and(|it| self.verdict_on(it).is_some())
-        })
+    /// Whether an answer waits for a segment that closes a part of the tip (R21).
+    pub fn must_close(&self) -> bool {
+        let Some(Head { state, .. }) = self.tip() else { return false };
+        let has_no_place = |entry: &Entry| {
+            let verdict = entry.undecided().and_then(|part| self.verdict_on(part));
+            verdict.is_some_and(|it| entry.place_by(it).is_none_or(|at| at > state.position))
+        };
+        state.open_parts().any(has_no_place)
+            || self.closings(state).any(|txn| !self.openings.may_promise(state, txn))
+    }
+
+    /// Whether its last claim lets a write pass an open part, whose transaction may have to wait for it.
+    pub fn is_passing(&self) -> bool {
+        self.is_passing
+    }
+
+    /// The open parts of `state` whose tickets are waited for.
+    fn closings(&self, state: &State) -> impl Iterator<Item = TxnId> {
+        let requests = state.open_parts().next().into_iter().flat_map(|_| self.requests.values());
+        requests.filter_map(|request| closing(request)).filter(|txn| state.has_open(*txn))
     }
 
     // Requests and their answers (invariant 3).
@@ -323,7 +340,10 @@ impl Machine {
         let Some(confirmed) = &self.confirmed else { return };
         let state = self.with_notes(&confirmed.state);
         self.requests.retain(|number, request| {
-            let Some(answer) = state.answer(request) else { return true };
+            let mut promise =
+                || self.openings.promise(&state, closing(request)?, request.is_brief());
+            let answer = state.answer(request).or_else(|| promise().map(Answer::Placed));
+            let Some(answer) = answer else { return true };
             self.actions.push_back(Action::Answer(*number, answer));
             self.packed.remove(number);
             false
@@ -369,7 +389,8 @@ impl Machine {
         if let Err(error) = tip.state.check_writable() {
             return self.actions.push_back(Action::Fail(error));
         }
-        let mut next = NextSegment::on(tip, &plan, self.process);
+        let open = self.openings.stay_open(&tip.state, &self.closings(&tip.state).collect());
+        let mut next = NextSegment::on(tip, &plan, self.process, open);
         // The lake log drops old verdicts as its segments' times pass, and a request about one of those
         // is then answered "forgotten". So a segment that drops any is worth writing, even if empty.
         let has_forgotten = next.head.state.catalog.horizon() > tip.state.catalog.horizon();
@@ -385,12 +406,14 @@ impl Machine {
         // This also searches for transactions that wait in a cycle, which is worth doing only once.
         next.push_verdicts(Catalog::due);
 
-        let Some((segment, head)) = self.tip().map(|tip| next.finish(tip)) else { return };
+        let Some(tip) = &self.tip else { return };
+        let (segment, head) = next.finish(tip);
         if plan.even_if_empty || has_forgotten || segment.records.len() > notes {
             // A hold is good for one claim only. If that one seems to fail it may still have landed,
             // and cleanup does not keep a position that the holder itself filled. So a second claim
             // could find the position trimmed and empty, win it, and be believed.
             let held_by = self.hold.take().filter(|hold| *hold == segment.parent);
+            self.is_passing = self.openings.claiming(&tip.state, &segment);
             self.in_flight = Some(InFlight::Claiming { next: Box::new(head), held_by });
             self.actions.push_back(Action::Put(segment, admitted));
         }
@@ -428,6 +451,9 @@ impl Machine {
                 Admission::Append(mut record) if has_room && load.take(&record) => {
                     admitted.push(number);
                     next.place_files(&mut record, packed.copied());
+                    if let Some(requirement) = next.head.state.requirement_for(&record) {
+                        next.push(requirement);
+                    }
                     next.push(record);
                     next.push_verdicts(Catalog::in_turn);
                 }
@@ -450,6 +476,7 @@ impl Machine {
             next.floors = next.floors.or_later(parent.floors);
         }
         self.won = Some(next.state.segment);
+        self.openings.won(&next.state);
         self.hold = self.won.filter(|_| next.state.holder == Some(self.process));
         self.tip = Some(Head::clone(&next));
 
@@ -490,7 +517,9 @@ impl Machine {
             return;
         }
         let state = self.with_notes(&tip.state);
-        if self.requests.values().any(|request| state.answer(request).is_some()) {
+        if self.requests.values().any(|request| state.answer(request).is_some())
+            || self.closings(&state).any(|txn| self.openings.may_promise(&state, txn))
+        {
             self.confirm();
         }
     }
@@ -593,7 +622,7 @@ struct NextSegment {
 }
 
 impl NextSegment {
-    fn on(tip: &Head, plan: &Plan, process: u64) -> Self {
+    fn on(tip: &Head, plan: &Plan, process: u64, open: u32) -> Self {
         let segment = Segment {
             position: tip.state.position + 1,
             id: plan.id,
@@ -609,12 +638,13 @@ impl NextSegment {
             floors: tip.floors.count,
             polled_lanes: plan.notice.polled_lanes,
             cursors: plan.notice.cursors.clone(),
+            open,
             records: Vec::new(),
             object: None,
             is_first_format: false,
         };
         let mut head = tip.clone();
-        head.state.begin(&segment);
+        head.state.apply(&segment, &mut head.tail);
         Self { segment, head, carried: Vec::new(), carried_bytes: 0 }
     }
 
@@ -654,6 +684,11 @@ impl NextSegment {
             self.push(verdict);
         }
     }
+}
+
+/// The part that must be closed before this request is answered, should it be open.
+fn closing(request: &Request) -> Option<TxnId> {
+    if let Question::Place(txn) = request.question() { Some(txn) } else { None }
 }
 
 fn is_ahead(head: &Head, of: &Head) -> bool {

@@ -4,7 +4,7 @@
 //! nothing: any number may work on one transaction, and any may die at any step. If one *attempt* is
 //! aborted, because it was slow or crossed another transaction, the next has the same request id.
 
-mod openings;
+mod closing;
 mod turns;
 mod window;
 
@@ -14,12 +14,12 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use ledgerline_format::{
-    Answer, Ending, Error, LONGEST_OPENING, LogId, Naming, Opening, Part, Position, Proposal,
-    Request, Result, Ticket, Time, Transaction, TxnId, Undecided, Verdict, Write,
+    Answer, Ending, Error, LogId, Naming, Part, Position, Proposal, Request, Result, Ticket,
+    Transaction, TxnId, Undecided, Verdict, Write,
 };
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
-pub(crate) use self::openings::{CloseByRecord, Openings};
+use self::turns::Stage;
 pub(crate) use self::turns::Turns;
 use crate::inspect::Checks;
 use crate::{Delivery, Writer, write_time};
@@ -113,7 +113,7 @@ impl Writer {
     /// abort it is offered to the lake log's relay, which makes an attempt before it offers it on.
     async fn coordinate(&self, txn: &Transaction) -> Result<Ending> {
         let (mut attempt, delivery) = (0, &Delivery::default());
-        let may_open = self.options().is_server && txn.naming.is_none();
+        let may_open = self.should_open() && txn.naming.is_none();
         let job = Job { txn, inspection: Checks::NONE, delivery, is_brief: true, may_open };
         loop {
             let (mut ending, was_placed) = self.try_once(job, &mut attempt).await?;
@@ -156,17 +156,19 @@ impl Writer {
         // It may well cross others again, and whole lists show all the cycles at once.
         job.is_brief &= attempt == 0 || !self.0.turns.window.are_few();
         let tables: Arc<[_]> = job.txn.writes.iter().map(|(table, ..)| *table).collect();
-        let (since, open) = (self.since(id).await?, job.may_open.then(|| self.opening()).flatten());
-        let part = Part { attempt, since, tables: tables.clone(), open };
+        let since = self.since(id).await?;
+        let part = Part { attempt, since, tables: tables.clone(), ..Part::default() };
         let (began, sending) = (Instant::now(), self.0.turns.send(id, tables.clone()));
         let mut answers = self.place(job, &part, &sending.follows).await?;
-        drop(sending);
-        let was_placed = answers.iter().any(|answer| matches!(answer, Answer::Placed(_)));
+        sending.was_answered();
         // The transactions ahead of this one will take about as long to place their parts as it did.
         let patience = (Instant::now(), PATIENCE.max(began.elapsed() * 3).min(PATIENCE * 8));
-        if job.may_open {
-            self.0.openings.note(began.elapsed());
+        let deadline = self.closing_deadline();
+        if answers.iter().any(|answer| matches!(answer, Answer::Open(_))) {
+            Box::pin(self.close_in_turn(job, &sending, &mut answers, deadline)).await?;
         }
+        let is_placed = |answer: &Answer| matches!(answer, Answer::Placed(_));
+        let was_placed = answers.iter().any(is_placed);
 
         let (verdict, may_commit) = loop {
             let tickets: Vec<Ticket> = answers.iter().filter_map(ticket).collect();
@@ -186,17 +188,24 @@ impl Writer {
             } else if may_commit != Ok(true) {
                 break (self.abort(proposal.subject).await?, may_commit);
             }
-            let until = tickets.iter().filter_map(|ticket| ticket.open_until).max();
-            // The verdict is dated after the openings, so it should land as they end, and no sooner.
-            self.wait_for(until.map(|until| until - self.objects().usual_write() / 3)).await;
-            let answer = self.propose(proposal, patience, job.delivery).await?;
-            self.wait_for(until).await;
+            // Those behind it go by how far it and all ahead of it have got.
+            let keep_pace = async {
+                sending.reach(Stage::Saved, deadline).await;
+                sending.reach(Stage::QuietClosed, deadline).await;
+                std::future::pending().await
+            };
+            let answer = tokio::select! {
+                biased;
+                answer = self.propose(proposal, patience, job.delivery) => answer?,
+                never = keep_pace, if job.may_open => never,
+            };
             match answer {
                 Answer::Unvouched => job.is_brief = false,
                 answer => break (verdict(answer), may_commit),
             }
-            answers = self.place(job, &part, &[]).await?;
+            Box::pin(self.ask_for_tickets(job, id, &mut answers, is_placed)).await?;
         };
+        drop(sending);
 
         let answers =
             try_join_all(tables.iter().zip(answers).map(async |(&table, answer)| match answer {
@@ -238,33 +247,18 @@ impl Writer {
         Ok(head.state.since_for(txn))
     }
 
-    /// What to offer an attempt's tables (R21). Room makes verdicts' times later, so there is no
-    /// offer while those are ahead of the clock.
-    fn opening(&self) -> Option<Opening> {
-        let (now, lake) = (self.objects().now(), self.logs().lake().cached()?);
-        let is_ahead = lake.state.last_verdict_time() > now + write_time(self.objects());
-        self.0.openings.offer(now, self.options().opening).filter(|_| !is_ahead)
-    }
-
-    /// Waits for the end of an opening, but no longer than one can last.
-    async fn wait_for(&self, time: Option<Time>) {
-        let left = time.map(|time| time.since(self.objects().now()).min(LONGEST_OPENING));
-        if let Some(left) = left.filter(|left| !left.is_zero()) {
-            sleep(left).await;
-        }
-    }
-
-    /// Sends all its parts at once. One that is in its log already only gets a new ticket.
+    /// Sends all its parts at once.
     async fn place(
         &self,
-        Job { txn, delivery, is_brief, .. }: Job<'_, '_>,
+        Job { txn, delivery, is_brief, may_open, .. }: Job<'_, '_>,
         part: &Part,
         follows: &[Option<TxnId>],
     ) -> Result<Vec<Answer>> {
         let writes = txn.writes.iter().cloned().enumerate();
         try_join_all(writes.map(|(index, (table, action, basis))| {
             let follows = follows.get(index).copied().flatten();
-            let write = Write { follows, is_brief, ..txn.write(action, basis, Some(part.clone())) };
+            let part = Part { open_in: may_open.then_some(table), ..part.clone() };
+            let write = Write { follows, is_brief, ..txn.write(action, basis, Some(part)) };
             self.submit(table.into(), Request::Write(write), delivery)
         }))
         .await

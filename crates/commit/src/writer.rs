@@ -17,7 +17,7 @@ use tokio_util::task::TaskTracker;
 use crate::committer::Output;
 use crate::overdue::Overdue;
 use crate::send::Clients;
-use crate::transaction::{CloseByRecord, Openings, Turns};
+use crate::transaction::Turns;
 use crate::worker::Workers;
 use crate::{Delivery, ReadKeys, Route};
 
@@ -36,9 +36,9 @@ pub struct Options {
     pub is_server: bool,
     /// How long a pack is. It also sets how much a segment carries before any is written.
     pub pack_bytes: u64,
-    /// For how long a server keeps transactions' parts open (R21). By default that follows their rate and
-    /// their speed, which journal/open-parts.md shows to be better. A test fixes it to open them at any rate.
-    pub opening: Option<Duration>,
+    /// A server offers to open parts (R21) while it coordinates so many transactions at once. With fewer,
+    /// that only delays them: see journal/closing-parts.md. A test lowers it, to open parts at any rate.
+    pub opens_among: usize,
     /// Who history says made this process's own commits.
     pub author: Option<Author>,
     /// How its committers read the keys of appended rows. Without it, the writers that mind those must.
@@ -52,9 +52,9 @@ impl Default for Options {
             timeout,
             checkpoint_every: 32,
             is_server: false,
+            opens_among: 8,
             author: None,
             read_keys: None,
-            opening: None,
             pack_bytes,
         }
     }
@@ -88,7 +88,6 @@ pub struct Writer(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub clients: Clients,
     pub turns: Turns,
-    pub openings: Openings,
     pub workers: Workers,
     pub output: Output,
     /// Whether the bucket refused the last write that it made only in order to read.
@@ -112,7 +111,6 @@ impl Writer {
         let shared = Arc::new(Shared {
             clients: Clients::default(),
             turns: Turns::default(),
-            openings: Openings::default(),
             workers: Workers::default(),
             output: Output::default(),
             was_denied: AtomicBool::default(),
@@ -127,7 +125,6 @@ impl Writer {
             overdue: Overdue::new(),
             closing: CancellationToken::new(),
         });
-        shared.logs.close_through(Box::new(CloseByRecord(Arc::downgrade(&shared))));
         Self(shared)
     }
 

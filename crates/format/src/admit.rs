@@ -56,7 +56,7 @@ pub fn admit(state: &State, tail: &Tail, request: &Request) -> Admission {
         return Admission::Logged;
     }
     match request {
-        Request::Outcome(..) | Request::Coordinate(_) => Admission::Logged,
+        Request::Close { .. } | Request::Outcome(..) | Request::Coordinate(_) => Admission::Logged,
         Request::Propose(proposal) if state.catalog.is_waiting(proposal.subject.txn) => {
             Admission::Logged
         }
@@ -83,7 +83,8 @@ pub fn admit(state: &State, tail: &Tail, request: &Request) -> Admission {
                     *change = change.accepted(&state.table, write.basis.is_some());
                 }
                 if let Some(part) = &mut part {
-                    part.open = state.opening_for(tail, write, &action);
+                    part.open_in = part.open_in.filter(|_| state.may_open(tail, write, &action));
+                    part.open = None;
                 }
                 let time = (after >= state.time).then(|| after.next());
                 Admission::Append(Record::Accepted { id, action, part, time })

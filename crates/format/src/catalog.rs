@@ -66,10 +66,13 @@ pub struct Proposal {
     pub untimed: u32,
     /// Its change of names.
     pub naming: Option<Naming>,
+    /// Each [`Ticket::place`].
+    #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
+    pub places: Arc<[(TableId, Position)]>,
 }
 
 impl Proposal {
-    /// Sums up the tickets of all a transaction's parts.
+    /// Sums up the tickets of all a transaction's parts, which are in the order of its tables.
     pub fn new(
         txn: TxnId,
         tables: Arc<[TableId]>,
@@ -82,7 +85,9 @@ impl Proposal {
         ahead.dedup();
         let time = tickets.iter().map(|ticket| ticket.time).max().unwrap_or_default();
         let untimed = tickets.iter().map(|ticket| ticket.untimed).max().unwrap_or(0);
-        Self { subject: Undecided { txn, since }, tables, ahead, time, untimed, naming }
+        let places = tables.iter().zip(tickets).filter_map(|(at, it)| Some((*at, it.place?)));
+        let places = places.collect();
+        Self { subject: Undecided { txn, since }, tables, ahead, time, untimed, naming, places }
     }
 
     /// Whether it leaves out parts, for which the commit verdicts of those that it names must vouch.
@@ -117,6 +122,13 @@ impl Verdict {
     }
 }
 
+impl Ruling {
+    /// A commit none of whose parts is open.
+    pub fn commit(time: Time, naming: Option<Naming>) -> Self {
+        Self::Commit { time, naming: naming.map(Box::new), places: Arc::default() }
+    }
+}
+
 /// What a verdict says.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -128,6 +140,9 @@ pub enum Ruling {
         /// The change of names.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         naming: Option<Box<Naming>>,
+        /// For each table in which its part may be open, the position from which it has its place (R21).
+        #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
+        places: Arc<[(TableId, Position)]>,
     },
     /// No part is a commit, and another attempt may be made.
     Abort,
@@ -306,7 +321,8 @@ impl Catalog {
                 // Each commit without a time yet may take the microsecond after the one before.
                 let room = Duration::from_micros(u64::from(proposal.untimed) + 1);
                 let time = now.max(proposal.time.max(self.time) + room);
-                Ruling::Commit { time, naming: proposal.naming.clone().map(Box::new) }
+                let (naming, places) = (proposal.naming.clone(), proposal.places.clone());
+                Ruling::Commit { time, naming: naming.map(Box::new), places }
             }
         };
         let verdict = Verdict { txn: proposal.subject.txn, position, ruling };
@@ -357,7 +373,7 @@ impl Catalog {
         self.verdicts.insert(verdict.txn, verdict.clone());
         self.place(verdict.txn);
         self.wake_watchers(verdict.txn);
-        let Ruling::Commit { time, naming } = &verdict.ruling else { return };
+        let Ruling::Commit { time, naming, .. } = &verdict.ruling else { return };
         self.time = *time;
         let Some(naming) = naming else { return };
         self.tenures.note(naming, *time);

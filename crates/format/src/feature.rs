@@ -15,11 +15,15 @@ pub const ADOPTED_FILES: &str = "adopted-files";
 /// A reader feature of the first format: a drop can be undone until a fence reaches it (R22).
 pub const UNDROP: &str = "undrop";
 
-/// The features that this release knows. Tables of the first format list those after the first two,
+/// A reader feature of a table's log: writes go ahead of parts that are open until they are closed (R21).
+pub const PASSING_WRITES: &str = "passing-writes";
+
+/// The features that this release knows. Tables of the first format list those from [`UNDROP`] on,
 /// which in the second format every table has.
 const KNOWN: &[&str] = &[
     UUID,
     ADOPTED_FILES,
+    PASSING_WRITES,
     UNDROP,
     "offsets",
     "carried-files",
@@ -99,7 +103,7 @@ impl Definition {
 }
 
 impl Required {
-    /// Fails if the lake uses a feature without which this release must not read its log.
+    /// Fails if the log uses a feature without which this release must not read it.
     pub fn check_readable(&self) -> Result<()> {
         refuse_if_lacking("read lakes", Features::ALL.first_lacking(&self.reader_features))
     }

@@ -92,7 +92,7 @@ pub use list::List;
 pub use lock::{LOCK_LEASE, Lock, Locking};
 pub use manifest::{Layer, Layers, Manifest, Piece, Run, SetEdit, Summary, Totals};
 pub use offsets::{LONGEST_SOURCE, MOST_OFFSETS, Move, Offsets, SavedOffsets};
-pub use opening::{LONGEST_OPENING, Opening};
+pub use opening::{Opening, Openings};
 pub use premise::{Premise, Seen};
 pub use receipt::{Bookmark, Link, Receipt, Trail};
 pub use record::{Action, Fence, Lane, Late, Part, Pin, Pinned, Record, Refusal, Segment, Swept};

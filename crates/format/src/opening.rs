@@ -1,55 +1,53 @@
 //! Open parts: letting writes take their versions ahead of an undecided transaction (R21).
 //!
 //! Whatever follows a part waits for its verdict, and so for the slowest of all its tables. An *open*
-//! part is saved like any other, but has no place yet. Lone writes go ahead of it until a time that its
-//! coordinator chose, by when the other parts should be saved too. The segment that then *closes* it and
-//! the verdict are written side by side, so those who follow it wait for little more than their own put.
+//! part is saved like any other, and lone writes go ahead of it until its coordinator asks to *close* it.
+//! Parts keep their order among themselves, so to close one closes all ahead of it.
 //!
-//! Only the log's own segments close a part, and an open one never leaves the queue. So the order of the
-//! commits does not depend on when a reader applies a verdict.
-//!
-//! A table must ask for this with the property `open-parts`. At 1,000 transactions a second it takes a
-//! third off the waits of appends. It is off by default because a crash can leave a committed part open,
-//! and a reader that may not write is then refused until a relay is back. See journal/open-parts.md.
+//! A segment closes every open part that it does not say stays open. Only the committer that won the
+//! segment before may say so. It can therefore promise, with no segment, that nothing more will go ahead
+//! of a part: see [`Openings`]. The ticket and then the verdict name the position by which all that did
+//! had landed. So a verdict implies a final place, and no reader has to wait or to write.
+
+mod promises;
+mod timed;
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
+pub use self::promises::Openings;
+pub use self::timed::Opening;
+use crate::feature::PASSING_WRITES;
+use crate::upgrade::Required;
 use crate::{
-    Action, Change, Entry, Operation, Ruling, State, Tail, Time, TxnId, Undecided, Verdict, Write,
+    Action, Change, ClientId, Entry, Operation, Position, Record, RequestId, Ruling, State,
+    TableId, Tail, TxnId, Undecided, Verdict, Write,
 };
 
-/// The property by which a table asks for open parts.
+/// The property by which a table may refuse open parts.
 const OPEN_PARTS: &str = "open-parts";
 
-/// A part is open for no longer than this, by its log's time.
-pub const LONGEST_OPENING: Duration = Duration::from_millis(500);
-
-/// A part is opened if its table has had so many lone commits in [`LATELY`]. It costs a segment.
+/// A part is opened if its table has had so many lone commits in [`LATELY`]. It costs a call.
 const BUSY: usize = 2;
-const LATELY: Duration = Duration::from_secs(1);
+const LATELY: Duration = Duration::from_secs(2);
 /// They are looked for among so many of the last commits.
 const SAMPLE: usize = 64;
-/// A verdict is dated a microsecond later for each unit of room, so that goes by the commits of
-/// about two segments.
-const SPAN: Duration = Duration::from_millis(100);
-const LEAST_ROOM: usize = 32;
-const MOST_ROOM: usize = 1024;
-
-/// Makes a part open. In a request it is an offer, whose `room` does not count.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Opening {
-    /// Only what is dated before this may go ahead of it.
-    pub until: Time,
-    /// How many more writes may go just before it.
-    pub room: u32,
-}
 
 impl Entry {
-    /// Present if it is an open part.
-    pub fn opening(&self) -> Option<Opening> {
-        self.part.as_ref()?.open
+    /// Whether it is a part that writes may go ahead of.
+    pub fn is_open(&self) -> bool {
+        self.open_in().is_some() || self.opening().is_some()
+    }
+
+    fn open_in(&self) -> Option<TableId> {
+        self.part.as_ref()?.open_in
+    }
+
+    /// If it is open and this verdict commits it: the position by which all had landed that goes ahead.
+    pub fn place_by(&self, verdict: &Verdict) -> Option<Position> {
+        let (Ruling::Commit { places, .. }, table) = (&verdict.ruling, self.open_in()?) else {
+            return None;
+        };
+        places.iter().find_map(|(it, position)| (*it == table).then_some(*position))
     }
 
     fn is_bookkeeping(&self) -> bool {
@@ -60,9 +58,12 @@ impl Entry {
         let part = self.txn().zip(self.part.as_ref());
         part.is_some_and(|(txn, part)| verdict.decides(Undecided { txn, since: part.since }))
     }
+}
 
+impl Action {
+    /// Whether it goes ahead of open parts, unless it is a part itself.
     fn may_pass(&self) -> bool {
-        self.part.is_none() && matches!(&self.action, Action::Change(it) if !it.redefines())
+        matches!(self, Self::Change(it) if !it.redefines())
     }
 }
 
@@ -75,81 +76,97 @@ impl Change {
 
 impl State {
     /// The open parts, last first. They end the queue, with only bookkeeping among them.
-    pub fn open_parts(&self) -> impl Iterator<Item = (&Entry, Opening)> {
+    pub fn open_parts(&self) -> impl Iterator<Item = &Entry> {
         let entries = self.queue.iter().rev().filter(|entry| !entry.is_bookkeeping());
-        entries.map_while(|entry| Some((entry, entry.opening()?)))
+        entries.take_while(|entry| entry.is_open())
     }
 
-    /// The last open part that has a commit verdict, here or among these, and the time of that.
-    ///
-    /// Another table may show that transaction already, so a reader must not go by this state.
-    pub fn unplaced(&self, verdicts: &[Verdict]) -> Option<(TxnId, Time)> {
-        self.open_parts().find_map(|(entry, _)| {
-            let verdict =
-                entry.verdict.iter().chain(verdicts).find(|it| entry.is_decided_by(it))?;
-            let Ruling::Commit { time, .. } = verdict.ruling else { return None };
-            Some((verdict.txn, time))
-        })
+    /// Whether this attempt has an open part here.
+    pub fn has_open(&self, txn: TxnId) -> bool {
+        self.is_queued(txn.request) && self.open_parts().any(|entry| entry.txn() == Some(txn))
     }
 
-    /// The opening that a write gets, which is accepted as this action.
-    pub(crate) fn opening_for(
-        &self,
-        tail: &Tail,
-        write: &Write,
-        action: &Action,
-    ) -> Option<Opening> {
-        let (offer, definition) = (write.part.as_ref()?.open?, self.table.definition.as_ref()?);
-        let Action::Change(change) = action else { return None };
+    /// The record that must come before `next` in this segment, if that opens the log's first part.
+    pub fn requirement_for(&self, next: &Record) -> Option<Record> {
+        let Record::Accepted { part: Some(part), .. } = next else { return None };
+        part.open_in.filter(|_| !self.has_opened_parts())?;
+        let id = RequestId { stamp: self.time, client: ClientId(self.segment), sequence: 0 };
+        let required =
+            Required { reader_features: [PASSING_WRITES.to_owned()].into(), ..Required::default() };
+        Some(Record::Accepted { id, action: Action::Require(required), part: None, time: None })
+    }
+
+    pub(crate) fn has_opened_parts(&self) -> bool {
+        self.required.reader_features.contains(PASSING_WRITES)
+    }
+
+    /// Whether to take up the offer of a part, which is accepted as this action.
+    pub(crate) fn may_open(&self, tail: &Tail, write: &Write, action: &Action) -> bool {
+        let (Action::Change(change), Some(definition)) = (action, &self.table.definition) else {
+            return false;
+        };
         // Nothing that goes ahead of it is checked against what it saw.
         let may_follow_anything = write.basis.is_none() && (change.is_blind() || change.overrules);
-        if !definition.turns_on(OPEN_PARTS) || !may_follow_anything || change.redefines() {
-            return None;
+        if definition.turns_off(OPEN_PARTS) || !may_follow_anything || change.redefines() {
+            return false;
         }
-        let last = self.open_parts().next().map(|(_, last)| last.until);
-        if let Some(until) = last.filter(|last| *last >= offer.until) {
-            return Some(Opening { until, room: 0 });
+        if let Some(last) = self.open_parts().next() {
+            return last.open_in().is_some();
         }
-        let within = |span: Duration| {
-            tail.commits().iter().rev().take_while(move |it| it.mark.time + span > self.time)
-        };
-        let lone = within(LATELY).take(SAMPLE).filter(|commit| commit.tables.is_empty());
-        let is_wanted = last.is_some() || lone.count() >= BUSY;
-        let is_ahead = self.time < offer.until && offer.until <= self.time + LONGEST_OPENING;
-        (is_wanted && is_ahead).then(|| {
-            let room = LEAST_ROOM + 2 * within(SPAN).take(MOST_ROOM / 2).count();
-            Opening { until: offer.until, room: room as u32 }
-        })
+        let recent = tail.commits().iter().rev().take(SAMPLE);
+        let recent = recent.take_while(|commit| commit.mark.time + LATELY > self.time);
+        recent.filter(|commit| commit.tables.is_empty()).count() >= BUSY
     }
 
-    /// Puts an entry into the queue: ahead of the open parts that it may pass, and behind all else.
+    /// About how many commits it gains in a second, by its last checkpoints.
+    pub(crate) fn rate(&self) -> u32 {
+        let Some(earlier) = self.checkpoints.iter().rev().take(2).last() else { return 0 };
+        let commits = self.table.mark.version.saturating_sub(earlier.mark.version);
+        (commits as f64 / self.time.since(earlier.mark.time).as_secs_f64().max(0.1)) as u32
+    }
+
+    /// Puts an entry into the queue: ahead of the open parts if it may pass them, and behind all else.
     pub(crate) fn enqueue(&mut self, entry: Entry) {
-        if entry.opening().is_some() || entry.is_bookkeeping() || self.open_parts().next().is_none()
-        {
+        if entry.is_open() || entry.is_bookkeeping() || self.open_parts().next().is_none() {
             return self.queue.push_back(entry);
         }
-        let lets_pass = |it: Opening| entry.may_pass() && entry.time < it.until && it.room > 0;
-        let place = self.queue.iter().position(|it| it.opening().is_some_and(lets_pass));
+        let may_pass = entry.part.is_none() && entry.action.may_pass();
+        let lets_pass = |it: &Entry| it.open_in().is_some() || it.has_room_at(entry.time);
+        let place = self.queue.iter().position(|it| may_pass && lets_pass(it));
         self.close_before(place.unwrap_or(self.queue.len()));
         let Some(place) = place else { return self.queue.push_back(entry) };
-        if let Some(opening) = self.queue[place].part.as_mut().and_then(|it| it.open.as_mut()) {
-            opening.room -= 1;
-        }
+        self.take_room(place);
         // Few are ahead, and a vector that is split and joined for each write grows ragged.
         let ahead = Vec::from_iter((0..place).map_while(|_| self.queue.pop_front()));
         self.queue.push_front(entry);
         ahead.into_iter().rev().for_each(|entry| self.queue.push_front(entry));
     }
 
-    /// Closes the parts whose time has come.
-    pub(crate) fn close_due(&mut self) {
-        let now = self.time;
-        self.close_through(|entry| entry.opening().is_some_and(|it| it.until <= now));
+    /// Closes what a segment does not keep open: all but so many of the last, or those whose time has come.
+    pub(crate) fn close_all_but(&mut self, open: u32) {
+        let is_due = |(later, it): &(usize, &Entry)| match it.opening() {
+            Some(opening) => opening.until <= self.time,
+            None => *later >= open as usize,
+        };
+        let last = self.open_parts().enumerate().find(is_due).and_then(|(_, it)| it.txn());
+        self.close_through(|entry| last.is_some() && entry.txn() == last);
     }
 
-    /// Closes a part whose verdict the log itself has noted, so that no clock can keep it open.
+    /// Closes a part whose verdict the log itself has noted.
     pub(crate) fn close_noted(&mut self, verdict: &Verdict) {
-        self.close_through(|entry| entry.opening().is_some() && entry.is_decided_by(verdict));
+        self.close_through(|entry| entry.is_open() && entry.is_decided_by(verdict));
+    }
+
+    /// Whether the entry at this index may have its verdict now. If that places it, it is closed.
+    ///
+    /// A state from before the place may lack a write that goes ahead. It is older than the verdict too,
+    /// so its reader may do without the transaction.
+    pub(crate) fn place(&mut self, index: usize, verdict: &Verdict) -> bool {
+        let Some(place) = self.queue[index].place_by(verdict) else { return true };
+        if place <= self.position {
+            self.close_before(index + 1);
+        }
+        place <= self.position
     }
 
     fn close_through(&mut self, is_last: impl Fn(&Entry) -> bool) {
@@ -162,8 +179,9 @@ impl State {
 
     fn close_before(&mut self, end: usize) {
         for index in (0..end).rev() {
-            if self.queue[index].opening().is_some() {
-                self.queue[index].part.iter_mut().for_each(|part| part.open = None);
+            if self.queue[index].is_open() {
+                let part = self.queue[index].part.iter_mut();
+                part.for_each(|part| (part.open, part.open_in) = (None, None));
             } else if !self.queue[index].is_bookkeeping() {
                 return;
             }

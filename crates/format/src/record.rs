@@ -51,6 +51,9 @@ pub struct Segment {
     pub polled_lanes: Lane,
     /// The lanes that it took requests from, each with its next slot.
     pub cursors: Vec<(Lane, u64)>,
+    /// How many of the last open parts stay open. It closes the others before its records (R21).
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub open: u32,
     /// Its records, in order.
     pub records: Vec<Record>,
     /// In its committer: the object to put, if that carries files (R17).
@@ -59,6 +62,10 @@ pub struct Segment {
     /// Whether it was read from a frame of the first format.
     #[serde(skip)]
     pub is_first_format: bool,
+}
+
+fn is_zero(count: &u32) -> bool {
+    *count == 0
 }
 
 impl Segment {
@@ -120,7 +127,7 @@ pub enum Record {
 }
 
 /// Makes a record one part of a transaction.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
     /// Which attempt it belongs to.
     pub attempt: u32,
@@ -128,7 +135,10 @@ pub struct Part {
     pub since: Position,
     /// All the transaction's tables.
     pub tables: Arc<[TableId]>,
-    /// Present while other writes may go ahead of it (R21).
+    /// Its own table, while other writes may go ahead of it (R21). In a request it is an offer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub open_in: Option<TableId>,
+    /// How earlier releases opened it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub open: Option<Opening>,
 }
@@ -178,7 +188,7 @@ pub enum Action {
     ForgetNames(Time),
     /// In the lake log: forgets a dropped table, whose files are gone.
     Purged(TableId),
-    /// In the lake log: the lake is in the second format, and takes up these features.
+    /// The log is in the second format, and takes up these features. In the lake log, so does the lake.
     Require(Required),
 }
 

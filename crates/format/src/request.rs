@@ -16,6 +16,13 @@ pub enum Request {
     Write(Write),
     /// Refuse this request unless it already has an outcome, and give the outcome.
     Withdraw(RequestId),
+    /// Let nothing more go ahead of this saved part, and give its ticket (R21).
+    Close {
+        /// Its transaction.
+        txn: TxnId,
+        /// See [`Write::is_brief`].
+        is_brief: bool,
+    },
     /// Give the outcome of a part. The verdict, if the sender has it, saves a look at the lake log.
     Outcome(TxnId, Option<Verdict>),
     /// To the lake log: commit this transaction unless it has a verdict.
@@ -34,6 +41,8 @@ pub enum Question {
     Outcome(RequestId, Option<u32>),
     /// Is this part in the log, if it has not ended?
     Place(TxnId),
+    /// The same, but it need not have its place yet.
+    Offer(TxnId),
     /// What is this part's verdict?
     Verdict(Undecided),
     /// The same, unless its brief proposal is of no use.
@@ -48,8 +57,12 @@ impl Request {
         match self {
             Self::Write(write) => match &write.part {
                 None => Question::Outcome(write.id, None),
-                Some(part) => Question::Place(TxnId { request: write.id, attempt: part.attempt }),
+                Some(part) => {
+                    let txn = TxnId { request: write.id, attempt: part.attempt };
+                    if part.open_in.is_some() { Question::Offer(txn) } else { Question::Place(txn) }
+                }
             },
+            Self::Close { txn, .. } => Question::Place(*txn),
             Self::Withdraw(id) => Question::Outcome(*id, None),
             Self::Outcome(txn, _) => Question::Outcome(txn.request, Some(txn.attempt)),
             Self::Propose(proposal) if proposal.is_brief() => Question::Turn(proposal.subject),
@@ -58,13 +71,22 @@ impl Request {
             Self::Coordinate(txn) => Question::Ending(txn.id),
         }
     }
+
+    /// Whether a brief [`Ticket`] will do.
+    pub fn is_brief(&self) -> bool {
+        matches!(
+            self,
+            Self::Write(Write { is_brief: true, .. }) | Self::Close { is_brief: true, .. }
+        )
+    }
 }
 
 impl Question {
     /// The request of this log that it is about. A verdict is about a request of other logs.
     pub(crate) fn request(self) -> Option<RequestId> {
         match self {
-            Self::Outcome(request, _) | Self::Place(TxnId { request, .. }) => Some(request),
+            Self::Outcome(request, _) => Some(request),
+            Self::Place(txn) | Self::Offer(txn) => Some(txn.request),
             Self::Verdict(_) | Self::Turn(_) | Self::Ending(_) => None,
         }
     }
@@ -159,12 +181,11 @@ pub struct Ticket {
     pub ahead: Vec<Undecided>,
     /// The latest time known among the commits ahead of it (R8), or its own if later (R9).
     pub time: Time,
-    /// How many of those have no time yet, with those that may yet come (R21). A brief ticket counts
-    /// only from the last undecided part.
+    /// How many of those have no time yet. A brief ticket counts only from the last undecided part.
     pub untimed: u32,
-    /// If it is open: until when. Its coordinator waits for that, so that no commit is dated ahead.
+    /// If its log has ever opened a part: a position by which all had landed that goes ahead (R21).
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub open_until: Option<Time>,
+    pub place: Option<Position>,
 }
 
 /// A committer's reply.
@@ -178,6 +199,8 @@ pub enum Answer {
     Refused(Refusal),
     /// The part is saved and waits for a verdict.
     Placed(Ticket),
+    /// The part is saved and open, in a table that gains about so many commits a second.
+    Open(u32),
     /// Attempts up to this one are aborted, and a later one may be made.
     Aborted(u32),
     /// The transaction's verdict.

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::upgrade::{Format, Required};
 use crate::{
     Action, Answer, Catalog, Checkpoints, ClientId, Commit, Fence, FileName, Lane, Lock, Mark,
-    Opening, Operation, Part, Position, Question, Record, Refusal, Request, RequestId, Result,
-    Ruling, Segment, Swept, Table, Ticket, Time, TxnId, Undecided, Verdict, pairs,
+    Operation, Part, Position, Question, Record, Refusal, Request, RequestId, Result, Ruling,
+    Segment, Swept, Table, Ticket, Time, TxnId, Undecided, Verdict, pairs,
 };
 
 /// How long past the fence a log remembers an [`Outcome::Recorded`], which no history shows.
@@ -30,7 +30,7 @@ pub struct State {
     /// The format of the segments so far.
     #[serde(default = "Format::first")]
     pub format: Format,
-    /// In the lake log: the lake's features.
+    /// The features that the log has taken up by its records. The lake log's are the lake's.
     #[serde(default, skip_serializing_if = "Required::is_empty")]
     pub required: Required,
     /// That segment's time.
@@ -170,7 +170,7 @@ impl State {
         self.holder = segment.holds.then_some(segment.by);
         self.cursors.extend(segment.cursors.iter().copied());
         self.catalog.age(segment.position, segment.time);
-        self.close_due();
+        self.close_all_but(segment.open);
     }
 
     /// Replays one record.
@@ -207,8 +207,8 @@ impl State {
     pub fn note(&mut self, verdict: &Verdict, commits: &mut impl Extend<Commit>) {
         let place =
             self.queue.iter().position(|e| e.undecided().is_some_and(|p| verdict.decides(p)));
-        if let Some(entry) = place.and_then(|place| self.queue.get_mut(place)) {
-            entry.verdict = Some(verdict.clone());
+        if let Some(index) = place.filter(|index| self.place(*index, verdict)) {
+            self.queue[index].verdict = Some(verdict.clone());
         }
         self.drain(commits);
     }
@@ -271,13 +271,14 @@ impl State {
         self.outcome(id).is_some() || self.is_closed_to(id)
     }
 
-    /// The reply to a request, once the log holds one. Every later state agrees with it.
+    /// The reply to a request, once the log holds one. No later state contradicts it.
     pub fn answer(&self, request: &Request) -> Option<Answer> {
         match request.question() {
             Question::Outcome(id, attempt) => self.answer_attempt(id, attempt),
-            Question::Place(txn) => {
-                let is_brief = matches!(request, Request::Write(write) if write.is_brief);
-                let ticket = || self.ticket(txn, is_brief).map(Answer::Placed);
+            Question::Offer(txn) if self.has_open(txn) => Some(Answer::Open(self.rate())),
+            Question::Place(txn) if self.has_open(txn) => None,
+            Question::Place(txn) | Question::Offer(txn) => {
+                let ticket = || self.ticket(txn, request.is_brief()).map(Answer::Placed);
                 self.answer_attempt(txn.request, Some(txn.attempt)).or_else(ticket)
             }
             Question::Turn(part) => self.catalog.answer(part).or_else(|| {
@@ -338,19 +339,16 @@ impl State {
             || last.is_some_and(|last| last != id && last.sequence >= id.sequence)
     }
 
-    fn ticket(&self, txn: TxnId, is_brief: bool) -> Option<Ticket> {
+    /// A part's ticket, which is true only if nothing more can go ahead of it.
+    pub(crate) fn ticket(&self, txn: TxnId, is_brief: bool) -> Option<Ticket> {
         // Most who ask have yet to be admitted, and the queue may be long.
         self.is_queued(txn.request).then_some(())?;
         let time = self.time.max(self.table.mark.time);
-        let mut ticket = Ticket { time, ..Ticket::default() };
+        let place = self.has_opened_parts().then_some(self.position);
+        let mut ticket = Ticket { time, place, ..Ticket::default() };
         let mut vouched = 0;
         for entry in &self.queue {
             ticket.time = ticket.time.max(entry.time);
-            if let Some(Opening { until, room }) = entry.opening() {
-                ticket.time = ticket.time.max(until);
-                ticket.untimed = ticket.untimed.saturating_add(room);
-                ticket.open_until = Some(until);
-            }
             if entry.txn() == Some(txn) {
                 ticket.since = entry.part.as_ref()?.since;
                 if let ([_, .., last], true) = (ticket.ahead.as_slice(), is_brief) {
@@ -375,11 +373,7 @@ impl State {
 
     /// Completes entries up to the first part that is undecided or open.
     fn drain(&mut self, commits: &mut impl Extend<Commit>) {
-        while self
-            .queue
-            .front()
-            .is_some_and(|it| it.undecided().is_none() && it.opening().is_none())
-        {
+        while self.queue.front().is_some_and(|it| it.undecided().is_none() && !it.is_open()) {
             let Some(entry) = self.queue.pop_front() else { return };
             let id = entry.id;
             let outcome = self.complete(entry, commits);
@@ -390,7 +384,7 @@ impl State {
     fn complete(&mut self, entry: Entry, commits: &mut impl Extend<Commit>) -> Outcome {
         let (time, lake) = match entry.verdict {
             None => (entry.time, 0),
-            Some(Verdict { ruling: Ruling::Commit { time, naming }, position, .. }) => {
+            Some(Verdict { ruling: Ruling::Commit { time, naming, .. }, position, .. }) => {
                 if let Some(naming) = naming {
                     (self.table.name, self.table.named_at) = (naming.to.map(Arc::from), time);
                     if let Action::Nothing = entry.action {

@@ -93,7 +93,7 @@ impl Station {
 async fn a_writer_that_saw_a_board_late_can_close_with_verdicts_unnoted() {
     let mut station = station().await;
     let txn = station.new_txn();
-    let part = Some(Part { attempt: 0, since: 0, tables: [TableId(1)].into(), open: None });
+    let part = Some(Part { attempt: 0, since: 0, tables: [TableId(1)].into(), ..Part::default() });
     let write = Write {
         id: txn.request,
         action: Action::Nothing,

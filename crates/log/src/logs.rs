@@ -12,7 +12,7 @@ use tokio::sync::Semaphore;
 use crate::guard::WIDE_LOOKS;
 use crate::open::Open;
 use crate::read::{Head, Observed};
-use crate::{Closer, Log, Remote};
+use crate::{Log, Remote};
 
 const MOST_GUESSES: usize = 131_072;
 
@@ -28,7 +28,6 @@ pub(crate) struct Shared {
     /// The labels read by a process that has not read the lake log.
     labels: Mutex<BTreeMap<String, TableId>>,
     pub remote: OnceLock<Arc<dyn Remote>>,
-    pub closer: OnceLock<Box<dyn Closer>>,
     wide_looks: Arc<Semaphore>,
     open: Mutex<Open>,
 }
@@ -47,7 +46,6 @@ impl Logs {
             observed,
             labels: Mutex::default(),
             remote: OnceLock::new(),
-            closer: OnceLock::new(),
             wide_looks: Arc::new(Semaphore::new(WIDE_LOOKS)),
             open: Mutex::new(Open::new()),
         }))

@@ -64,9 +64,9 @@ pub async fn tells_of_undrop(objects: &Objects, table: TableId) -> Result<bool> 
     let mut segments = pin!(readable_segments(logs.log(table), objects).await?);
     while let Some(segment) = segments.try_next().await? {
         let is_live = segment.records.iter().rev().find_map(|record| match record {
-            Record::Note(Verdict { ruling: Ruling::Commit { time, naming: Some(it) }, .. }) => {
-                (it.table == table).then_some(it.to.is_some() && *time > dropped)
-            }
+            Record::Note(Verdict {
+                ruling: Ruling::Commit { time, naming: Some(it), .. }, ..
+            }) => (it.table == table).then_some(it.to.is_some() && *time > dropped),
             Record::Accepted { action: Action::Change(change), .. } => match change.operation {
                 Operation::Drop => Some(false),
                 // It may have been aborted.

@@ -26,8 +26,8 @@ impl Repair {
             };
             // A reader may have closed the time that it had (R14).
             let time = time.max(state.complete_to().next());
-            let naming = Some(Box::new(Naming { table, from, to, retention, dropped_at: None }));
-            let (position, ruling) = (state.position + 1, Ruling::Commit { time, naming });
+            let naming = Some(Naming { table, from, to, retention, dropped_at: None });
+            let (position, ruling) = (state.position + 1, Ruling::commit(time, naming));
             let record = Record::Verdict(Verdict { txn, position, ruling }, Arc::default());
             state.record(&record, &mut Vec::<Commit>::new());
             records.push(record);
@@ -88,6 +88,6 @@ impl Repair {
 }
 
 fn naming_in(note: &Verdict) -> Option<(Time, Naming, TxnId)> {
-    let Ruling::Commit { time, naming } = &note.ruling else { return None };
+    let Ruling::Commit { time, naming, .. } = &note.ruling else { return None };
     Some((*time, Naming::clone(naming.as_ref()?), note.txn))
 }

@@ -20,7 +20,7 @@ impl Repair {
         let catalog = &lake.state.catalog;
         let mut namings = BTreeMap::<_, Vec<_>>::new();
         for (verdict, tables) in saved_transactions(logs).await? {
-            if let Ruling::Commit { time, naming: Some(naming) } = &verdict.ruling
+            if let Ruling::Commit { time, naming: Some(naming), .. } = &verdict.ruling
                 && tables.contains(&naming.table)
             {
                 namings.entry(naming.table).or_default().push((*time, verdict.clone()));
@@ -118,9 +118,9 @@ impl Repair {
             && own.named_at != time
             && catalog.retentions.get(&table) != Some(&Duration::ZERO);
         if is_behind || is_misdated {
-            let naming = Some(Box::new(Naming::new(table, own.name.as_deref(), name)));
+            let naming = Some(Naming::new(table, own.name.as_deref(), name));
             let position = lake.floors.checkpoint().map_or(1, |it| it.position);
-            let (txn, ruling) = (self.writer.new_txn(), Ruling::Commit { time, naming });
+            let (txn, ruling) = (self.writer.new_txn(), Ruling::commit(time, naming));
             head = self.redo_naming(table, &head.state, Verdict { txn, position, ruling }).await?;
         }
         if head.state.position > before {
@@ -153,7 +153,7 @@ impl Repair {
             _ => Action::Nothing,
         };
         let (attempt, since) = (verdict.txn.attempt, verdict.position.saturating_sub(1));
-        let part = Some(Part { attempt, since, tables: [table].into(), open: None });
+        let part = Some(Part { attempt, since, tables: [table].into(), ..Part::default() });
         let part = Record::Accepted { id: verdict.txn.request, action, part, time: None };
         let log = self.logs.log(table);
         let head = log.refresh().await?;

@@ -32,6 +32,11 @@ impl Repair {
                 self.heads.insert(table, head);
                 let label = self.label(table);
                 self.did(format!("{label} has its part of {count} saved transactions again"));
+            } else if self.shortened.contains(&table.into()) && head.state.open_parts().count() > 0
+            {
+                // A verdict may give its part a place past the log's new end (R21).
+                let head = self.append(table.into(), &head, notes).await?;
+                self.heads.insert(table, head);
             }
         }
         Ok(())

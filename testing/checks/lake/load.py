@@ -67,7 +67,7 @@ SIZES = {
     "flooders": (0, 0, "clients that send floods of transactions; as many send floods of files"),
     "followers": (0, 0, "clients that read through relays what they have committed directly"),
     "publishers": (0, 0, "clients whose subscribers are killed and frozen; as many add columns"),
-    "transactors": (0, 0, "clients that open parts in the hot tables: it takes about 40"),
+    "transactors": (0, 0, "clients that open parts in the hot tables"),
     "overtakers": (0, 0, "processes that open parts in tables of their own, and write past them"),
     "undroppers": (0, 0, "clients that race undrops with purges"),
     "veterans": (0, 0, "clients whose writers keep their handles while their tables are changed"),

@@ -1,4 +1,4 @@
-"""So many transactions that a relay keeps their parts open, and lone writes that overtake them."""
+"""Transactions whose parts a relay keeps open, and lone writes that overtake them."""
 
 import itertools
 import random
@@ -33,8 +33,8 @@ CATCH_UP_POLLS = 240  # of a second each
 AT_ONCE = 16  # segments that are fetched
 KINDS = ["append"] * 4 + ["put"] * 4 + ["remove"]
 HOT_KEYS = 3, 4, 5, 6  # a bump counts key 5
-# In MessagePack: a part's `open: {until`, and a write's label.
-OPEN, LABEL = b"\xa4open\x82\xa5until", re.compile(rb"<(\d{6})>")
+# In MessagePack: a part's `open_in`, and a write's label.
+OPEN, LABEL = b"\xa7open_in", re.compile(rb"<(\d{6})>")
 
 
 def body_of(segment: bytes) -> bytes:
@@ -95,8 +95,7 @@ class Overtaker(Director):
             self._homes.add(path.partition("/log/")[0])
 
     def play(self) -> tuple[list[str], list[list[str]]] | None:
-        opens = {"open-parts": "true"}
-        tables = dict(self.create(key=["id"], properties=opens) for _ in range(3))
+        tables = dict(self.create(key=["id"]) for _ in range(3))
         has_faults = bool(getattr(self.options, "faults", "the user's own"))
         self._burst, self._over = Burst(has_faults=has_faults), threading.Event()
         self._tags, self._homes = itertools.count(100_000), set()

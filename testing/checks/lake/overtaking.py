@@ -18,7 +18,7 @@ BUMP = "count one"  # of `STATEMENTS`
 Batch = tuple[int, int, list[Row]]  # after, through, and the changes
 BUMPED_KEY = 5
 # Words of the refusals that P5 and P8 allow to a reader that may not write and reaches no relay.
-LEFT_OPEN, CANNOT_CLOSE = "only a write can give it one", "reaches no relay that will do it"
+LEFT_OPEN, CANNOT_CLOSE = "stopped before it had a version", "reaches no relay that will do it"
 
 
 @dataclass
@@ -112,7 +112,7 @@ class Burst:
             if CANNOT_CLOSE in it.message:
                 is_allowed = it.read_only and it.is_of_a_time
             else:
-                is_allowed = it.read_only or LEFT_OPEN not in it.message
+                is_allowed = LEFT_OPEN not in it.message
             if not (is_allowed and self.has_faults):
                 yield f"no promise allows {it}"
 

@@ -63,7 +63,6 @@ def set_up(place, recorder, options):
         spans = spans if short else {"retention": LONG, "grace": LONG}
         partition = ["lane"] if name in HOT else None
         properties = PROPERTIES | ({"carry-files": "false"} if options.uploads else {})
-        properties |= {"open-parts": "true"}
         layout = {"key": ["id"], "partition_by": partition, "properties": properties}
         client.lake.create_table(name, SCHEMA, **layout, **spans)
         total = ACCOUNTS * OPENING_BALANCE if name in BANKS else None

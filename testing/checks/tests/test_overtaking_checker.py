@@ -84,7 +84,7 @@ def test_a_conflict_needs_an_unseen_change_of_its_key(key, since, ended, is_fair
 @pytest.mark.parametrize(
     ("refusal", "is_allowed"),
     [
-        (Refusal(LEFT_OPEN, read_only=True), True),
+        (Refusal(LEFT_OPEN, read_only=True), False),
         (Refusal(LEFT_OPEN, read_only=False), False),
         (Refusal(CANNOT_CLOSE, read_only=True, is_of_a_time=True), True),
         (Refusal(CANNOT_CLOSE, read_only=True), False),

@@ -1,7 +1,7 @@
 //! A log whose appends are atomic, run by the shipped [`admit`] and [`State`].
 //!
 //! [`crate::log`] shows that claiming positions in a bucket amounts to this. A table's position
-//! never moves here, so that histories with the same effect are one state.
+//! moves only if parts are opened, so that other histories with the same effect are one state.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_format::{
-    Admission, Commit, Proposal, Record, Request, RequestId, State, Tail, Time, Verdict, Version,
-    admit,
+    Admission, Commit, Proposal, Record, Request, RequestId, Segment, State, Tail, Time, Verdict,
+    Version, admit,
 };
 use serde::Serialize;
 
@@ -82,6 +82,9 @@ pub struct Contents {
     /// The proposals that wait for a verdict. The state has them too, but keeps them to itself.
     #[serde(skip)]
     pub waiting: Vec<Proposal>,
+    /// If it was [extended](Ledger::extended): the log before that, and the segment, whose id tells both.
+    #[serde(skip)]
+    pub last: Option<(Ledger, Arc<Segment>)>,
 }
 
 fn encode_commits<S: serde::Serializer>(commits: &[Commit], to: S) -> Result<S::Ok, S::Error> {
@@ -177,6 +180,51 @@ impl Ledger {
         })
     }
 
+    /// The same at the next position, `by` one committer, which keeps so many parts `open`.
+    pub fn extended(
+        &self,
+        by: u64,
+        open: u32,
+        notes: &[Verdict],
+        batch: &[Request],
+        rules: Rules,
+    ) -> Self {
+        let inputs = ("extend", self.state.segment, by, open, notes, batch, rules);
+        self.step(&inputs, |next| {
+            let empty = crate::work::empty_segment(self.state.position + 1, self.state.time);
+            let (id, parent) = (digest(&inputs), self.state.segment);
+            let mut segment = Segment { id, parent, open, ..empty };
+            next.state.apply(&segment, &mut next.commits);
+            segment.records.extend(notes.iter().cloned().map(Record::Note));
+            segment.records.iter().for_each(|note| next.record(note));
+            for request in batch {
+                let Some(mut record) = next.admit(request, rules.into()) else { continue };
+                if let (Record::Accepted { part, .. }, Request::Write(write)) =
+                    (&mut record, request)
+                    && rules.lacks(Rule::OnlyBlindPartsOpen)
+                {
+                    part.clone_from(&write.part);
+                }
+                for record in next.state.requirement_for(&record).into_iter().chain([record]) {
+                    next.record(&record);
+                    segment.records.push(record);
+                }
+            }
+            next.last = Some((self.clone(), Arc::new(segment)));
+        })
+    }
+
+    /// Whether it is this log with one more segment.
+    pub fn follows(&self, log: &Self) -> bool {
+        self.last.as_ref().is_some_and(|(parent, _)| parent == log)
+    }
+
+    /// Whether its last segment let a write go ahead of a part.
+    pub fn has_passed(&self) -> bool {
+        let is_lone = |it: &Record| matches!(it, Record::Accepted { part: None, .. });
+        self.last.as_ref().is_some_and(|(_, it)| it.open > 0 && it.records.iter().any(is_lone))
+    }
+
     /// Writes a segment to the lake log, unless the request needs none.
     pub fn submit_to_lake(&self, request: &Request, rules: Rules) -> Self {
         self.step(&("lake", request, rules), |next| {
@@ -212,11 +260,8 @@ impl Ledger {
         })
     }
 
-    /// Applies a verdict to a reader's copy, which closes no part.
-    pub fn overlaid(&self, verdict: &Verdict, rules: Rules) -> Self {
-        if rules.lacks(Rule::OnlyTheLogCloses) {
-            return self.note(verdict);
-        }
+    /// Applies a verdict to a reader's copy.
+    pub fn overlaid(&self, verdict: &Verdict) -> Self {
         self.step(&("overlay", verdict), |next| next.state.note(verdict, &mut next.commits))
     }
 

@@ -71,7 +71,7 @@ impl Requests {
                 table.submit(&[&self.requests[first], &self.requests[second]], self.rules)
             }
             Step::Withdraw(index) => submit(&Request::Withdraw(self.sent[index].id)),
-            Step::Commit(index) => decide(index, Ruling::Commit { time: Time(0), naming: None }),
+            Step::Commit(index) => decide(index, Ruling::commit(Time(0), None)),
             Step::Abort(index) => decide(index, Ruling::Abort),
             Step::Fence(stamp) => submit(&work::bookkeeping(
                 work::id(99, stamp.unsigned_abs(), 99),
@@ -108,9 +108,11 @@ impl Requests {
                 Some(commit.map_or(Heard::NotSaved, |commit| Heard::Saved(commit.mark.version)))
             }
             Answer::Aborted(_) => Some(Heard::NotSaved),
-            Answer::Placed(_) | Answer::Decided(_) | Answer::Unvouched | Answer::Coordinated(_) => {
-                None
-            }
+            Answer::Placed(_)
+            | Answer::Open(_)
+            | Answer::Decided(_)
+            | Answer::Unvouched
+            | Answer::Coordinated(_) => None,
         }
     }
 

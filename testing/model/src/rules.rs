@@ -235,14 +235,26 @@ rules! {
         FloorExplainsReceipts,
     }
     R21 {
-        /// Only its log closes an open part, and no verdict that a reader applies.
-        OnlyTheLogCloses,
-        /// A reader goes on until no part is open that it knows to be committed.
-        ReadUntilPlaced,
-        /// A verdict is dated after the end of each opening.
-        TimeAfterOpening,
-        /// It leaves room for the writes that may yet go ahead of its parts.
-        RoomForPassing,
+        /// Only a part that has seen nothing of its table is opened.
+        OnlyBlindPartsOpen,
+        /// A segment closes every part, unless its committer won the one before.
+        OthersCloseAll,
+        /// Only the committer that won the last segment promises an open part its place.
+        OnlyTheWinnerPromises,
+        /// It does so only once that segment is confirmed.
+        PromiseFromConfirmedHead,
+        /// It waits while a claim is under way in which a write passes that part.
+        PassingClaimDelaysPromise,
+        /// So it does if that claim has seemed to fail.
+        FailedClaimMayLand,
+        /// Its next segment closes the part.
+        NextSegmentKeepsPromise,
+        /// The ticket's time is that of the closing, and allows for the writes that went ahead.
+        DateFromClosing,
+        /// A verdict places an open part only in a head that has reached the ticket's position.
+        PlaceFromTicketsPosition,
+        /// A verdict names a place in each table, so that no reader needs another segment.
+        VerdictNamesPlaces,
     }
     P3 {
         /// A late write checks each stretch that it missed.
@@ -338,6 +350,10 @@ fn hide_request(rule: Rule, state: &State, request: &mut Request) {
         (Rule::VerdictsInOrder, Request::Propose(proposal)) => proposal.ahead.clear(),
         (Rule::OnlyCommitVouches, Request::Propose(proposal)) => {
             proposal.ahead = proposal.awaited().collect();
+        }
+        (Rule::VerdictNamesPlaces, Request::Propose(proposal)) => proposal.places = [].into(),
+        (Rule::PlaceFromTicketsPosition, Request::Propose(proposal)) => {
+            proposal.places = proposal.places.iter().map(|(table, _)| (*table, 0)).collect();
         }
         (Rule::TimeAfterTables, Request::Propose(proposal)) => proposal.time = Time(0),
         (Rule::RoomForUntimed, Request::Propose(proposal)) => proposal.untimed = 0,

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use ledgerline_format::{
-    Action, Attached, Basis, Bounds, Change, ClientId, DataFile, Definition, Features, Filter,
-    IdSet, Location, Operation, Part, Position, Request, RequestId, Reservation, Segment, Time,
-    Token, Write,
+    Action, Attached, Basis, Bounds, Change, ClientId, DataFile, Features, Filter, IdSet, Location,
+    Operation, Part, Position, Request, RequestId, Reservation, Segment, Time, Token, Write,
 };
 
 use crate::ledger::Ledger;
@@ -27,6 +26,8 @@ pub enum Work {
     Reserve(u64),
     /// Appends a named writer's first batch, as the instance with this epoch.
     FirstBatch(u64),
+    /// Appends what it has worked out from every row of a [busy table](busy_table) as that begins.
+    Derive,
     /// Reads every row, and changes none.
     Read,
     /// Takes a place in the log and no more.
@@ -38,7 +39,7 @@ impl Work {
     pub fn is_barred_by(self, earlier: Self) -> bool {
         match (earlier, self) {
             (Self::Drop, later) => later != Self::Nothing,
-            (Self::FirstBatch(_), Self::FirstBatch(_)) => true,
+            (Self::FirstBatch(_), Self::FirstBatch(_)) | (Self::Append, Self::Derive) => true,
             (Self::Delete(_) | Self::Upsert(_) | Self::Compact(_), _) => earlier == self,
             _ => false,
         }
@@ -61,6 +62,7 @@ impl Work {
         };
         let basis = match self {
             Self::Read => Some(Basis { version: 0, read: Some(Filter::ALL), seen: None }),
+            Self::Derive => Some(Basis { version: 2, read: Some(Filter::ALL), seen: None }),
             Self::Delete(_) | Self::Upsert(_) | Self::Compact(_) => {
                 Some(Basis { version: 0, read: None, seen: None })
             }
@@ -86,7 +88,7 @@ impl Work {
             Self::Read | Self::Nothing | Self::Reserve(_) => return None,
             Self::Create => Change { definition: Some(Arc::default()), ..of(Operation::Create) },
             Self::Drop => of(Operation::Drop),
-            Self::Append => Change { add: add(), ..of(Operation::Append) },
+            Self::Append | Self::Derive => Change { add: add(), ..of(Operation::Append) },
             Self::Delete(row) => Change {
                 kill: Some(Attached::Inline(IdSet::from([row]))),
                 taken: vec![Bounds::default()],
@@ -116,7 +118,7 @@ pub fn bookkeeping(id: RequestId, action: Action) -> Request {
 }
 
 pub fn part(attempt: u32, since: Position) -> Part {
-    Part { attempt, since, tables: Arc::default(), open: None }
+    Part { attempt, since, ..Part::default() }
 }
 
 /// A table at version 0, whose committers' clocks stand at `time`.
@@ -124,14 +126,10 @@ pub fn new_table(time: Time) -> Ledger {
     Ledger::empty(time).submit(&[&Work::Create.request(id(100, 1, 0), None)], Rules::ALL)
 }
 
-/// A table that has every feature, and is busy enough to open parts.
+/// A table that is busy enough to open parts.
 pub fn busy_table(time: Time) -> Ledger {
-    let mut definition = Definition::default();
-    definition.properties.insert("open-parts".into(), "true".into());
-    let (operation, definition) = (Operation::Create, Some(Arc::new(definition)));
-    let create = Action::Change(Change { operation, definition, ..Change::default() }.into());
     let [first, second] = [101, 102].map(|client| Work::Append.request(id(client, 1, 0), None));
-    Ledger::empty(time).submit(&[&bookkeeping(id(100, 1, 0), create), &first, &second], Rules::ALL)
+    new_table(time).submit(&[&first, &second], Rules::ALL)
 }
 
 pub fn data_file(location: Location) -> DataFile {

@@ -13,7 +13,7 @@
 //! saved in each span of so many seconds), insist (1 is `Via::Relay`), hedge, narrow, near (1 adds
 //! no latency), kb (the length of each commit's file), carry (0 uploads it first), pack_kb, bursts
 //! (the share of the writers who also fire together every tenth second), zipf (the exponent of the
-//! benchmark's law for tables), most_tables (of a transaction, under that law), seed.
+//! benchmark's law for tables), most_tables (of a transaction, under that law), opens (0 opens no part), seed.
 
 #![allow(clippy::unwrap_used, missing_docs)]
 
@@ -164,7 +164,9 @@ async fn main() {
     let mut world = World::new(profile, setting("seed", 1.0) as u64);
     world.policy.hedge = setting("hedge", 1.0) > 0.0;
     world.options.pack_bytes = setting("pack_kb", 512.0) as u64 * 1024;
-    let definition = definition();
+    let mut definition = definition();
+    let refuses = setting("opens", 1.0) == 0.0;
+    definition.properties.extend(refuses.then(|| ("open-parts".into(), "false".into())));
     let founder = world.process(Via::Direct);
     let names = (0..setting("tables", 1.0) as usize).map(|n| format!("t{n}"));
     let create = async |name: String| {

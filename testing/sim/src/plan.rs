@@ -129,8 +129,6 @@ pub struct Plan {
     pub crowds: u64,
     pub subscribers: u64,
     pub relays: u64,
-    /// If so, the tables have every feature, and the relays offer an opening of this length to all.
-    pub opening: Option<Duration>,
     pub cleaners: u64,
     /// Whether each burst ends with every process killed, and only the lake log is cleaned.
     /// Tables then lie untouched, with parts that nobody has noted, while the lake log moves on.
@@ -338,7 +336,6 @@ impl Plan {
             crowds: 0,
             subscribers: 0,
             relays,
-            opening: None,
             neglects_tables: age.is_some() && dice.chance(0.35),
             cleaners: dice.one_of([0, 1, 1, 2, 2]),
             work: work.chain([Work::Append]).collect(),
@@ -491,8 +488,8 @@ impl Plan {
         let mut work = std::mem::take(&mut self.work);
         work.extend([Work::Append, Work::Append, Work::Appends].repeat(dice.one_of([4, 30])));
         let compactors = dice.some(std::mem::take(&mut self.compactors), 1);
-        let (opening, subscribers) = (Some(millis(dice.one_of([80, 200, 450]))), dice.within(0..2));
-        let mut plan = Self { work, compactors, opening, subscribers, ..self.chained(dice) };
+        let subscribers = dice.within(0..2);
+        let mut plan = Self { work, compactors, subscribers, ..self.chained(dice) };
         // A relay must live a while to open any.
         let (hazards, share) = (&mut plan.hazards, dice.one_of([0.03, 0.2, 1.0]));
         for rate in

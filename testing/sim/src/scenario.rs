@@ -291,11 +291,10 @@ async fn audit(world: &Arc<World>) -> Result<()> {
     if world.plan.subscribers > 0 {
         insist(&resolver, || resolver.unsubscribe()).await;
     }
-    // A part that was left open takes one read with the right to write, which the auditor lacks (R21).
+    // The auditor may not write, and must find the versions of such parts all the same (R21).
     for log in resolver.banks().into_iter().map(|table| resolver.logs.log(table)) {
         if log.refresh().await?.state.open_parts().next().is_some() {
             world.count("open part: left at the end");
-            resolver.logs.settled(&log).await?;
         }
     }
     resolver.process.stop();

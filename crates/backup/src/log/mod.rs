@@ -433,7 +433,7 @@ fn unfit() -> Error {
 }
 
 pub const UNFIT: &str = "at every instant that the backup tried, a transaction had yet to get its \
-    version: start a relay if none runs, or give the busiest tables the property open-parts=false";
+    version: start a relay if none runs";
 
 /// Whether a later head or cut may do better, as when cleanup of the original is the cause.
 pub fn is_overtaken(error: &Error) -> bool {

@@ -32,7 +32,7 @@ impl LogCopy {
         for verdict in verdicts.iter().filter(|it| !matches!(it.ruling, Ruling::Commit { .. })) {
             entries.retain(|entry| entry.txn() != Some(verdict.txn));
         }
-        if entries.iter().any(|entry| cut.leaves_open(entry)) {
+        if entries.iter().any(|entry| cut.leaves_open(state, entry, &verdicts)) {
             return Err(unfit());
         }
         let changes = entries.iter().filter_map(|entry| match &entry.action {

@@ -1,60 +1,139 @@
-//! Writes that go ahead of a transaction, and a part that is left open when its committer dies (R21).
+//! Writes that go ahead of a transaction, and parts that are left open when their committers die (R21).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
-use ledgerline_cleanup::{Options, vacuum_table};
+use ledgerline_bucket::{Bucket, Hedging, Objects};
+use ledgerline_cleanup::{Options, UpgradeOptions, upgrade, vacuum_table};
+use ledgerline_commit::Saved;
 use ledgerline_format::{
-    Action, Answer, Definition, Error, LogId, Opening, Part, Proposal, Record, Request, Segment,
-    TableId, Write, codec, layout,
+    Action, Answer, Change, Definition, Error, LogId, Opening, Part, Proposal, Record, Request,
+    Segment, TableId, Ticket, Time, TxnId, Write, codec, layout,
 };
-use ledgerline_kit::{Process, World, definition};
+use ledgerline_kit::{Older, Process, World, definition, edit};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
+use ledgerline_repair::repair;
 use tokio::time::{Instant, sleep};
 
-const OPENING: Duration = Duration::from_millis(450);
+const SECOND: Duration = Duration::from_secs(1);
 const RETENTION: Duration = Duration::from_secs(60);
+
+/// It adds no file, so that a repair misses none.
+async fn append(process: &Process, tables: &[TableId]) -> Result<Saved, Error> {
+    process
+        .writer
+        .commit(tables.iter().map(|table| edit(*table, Change::default())).collect())
+        .await
+}
 
 /// Two tables, of which the first is busy and at version 2.
 async fn tables(process: &Process) -> [TableId; 2] {
-    tables_that(process, true).await
-}
-
-async fn tables_that(process: &Process, open_parts: bool) -> [TableId; 2] {
-    let mut definition = Definition { retention: RETENTION, ..definition() };
-    definition.properties.extend(open_parts.then(|| ("open-parts".into(), "true".into())));
+    let definition = Definition { retention: RETENTION, ..definition() };
     let create = async |name| process.writer.create_table(name, definition.clone()).await.unwrap();
     let tables = [create("a").await.id.table, create("b").await.id.table];
     for _ in 0..2 {
-        process.append(&tables[..1]).await.unwrap();
+        append(process, &tables[..1]).await.unwrap();
     }
     tables
 }
 
-/// The same with a committed transaction, whose part in the first table nobody is left to close.
-async fn left_open(world: &World) -> [TableId; 2] {
-    after_a_crash(world, true).await
+/// A transaction on those tables, which a test takes through its steps.
+struct Steps {
+    process: Process,
+    tables: [TableId; 2],
+    txn: TxnId,
 }
 
-async fn after_a_crash(world: &World, open_parts: bool) -> [TableId; 2] {
-    let process = world.process(Via::Direct);
-    let tables = tables_that(&process, open_parts).await;
-    let (txn, mut tickets) = (process.writer.new_txn(), Vec::new());
-    let open = Some(Opening { until: process.logs.objects().now() + OPENING, room: 0 });
-    for table in tables {
-        let part = Some(Part { attempt: 0, since: 0, tables: tables.into(), open });
-        let write = Write::new(txn.request, Action::Change(process.staged(table).await.into()));
-        let answer =
-            process.writer.ask(table.into(), Request::Write(Write { part, ..write })).await;
+impl Steps {
+    /// Saves its part in the quiet table.
+    async fn begin(world: &World) -> Self {
+        Self::by(world.process(Via::Direct)).await
+    }
+
+    async fn by(process: Process) -> Self {
+        let (tables, txn) = (tables(&process).await, process.writer.new_txn());
+        let steps = Self { process, tables, txn };
+        assert!(matches!(steps.offer(1).await, Answer::Placed(_)));
+        steps
+    }
+
+    fn part(&self) -> Part {
+        Part { tables: self.tables.into(), ..Part::default() }
+    }
+
+    async fn offer(&self, index: usize) -> Answer {
+        let table = self.tables[index];
+        let action = Action::Change(Arc::default());
+        let part = Some(Part { open_in: Some(table), ..self.part() });
+        let write = Write { part, ..Write::new(self.txn.request, action) };
+        self.process.writer.ask(table.into(), Request::Write(write)).await.unwrap()
+    }
+
+    async fn close(&self, by: &Process, index: usize) -> Ticket {
+        let close = Request::Close { txn: self.txn, is_brief: false };
+        let answer = by.writer.ask(self.tables[index].into(), close).await;
         let Ok(Answer::Placed(ticket)) = answer else { unreachable!() };
-        tickets.push(ticket);
+        ticket
     }
-    let proposal = Proposal::new(txn, tables.into(), &tickets, None);
-    process.writer.ask(LogId::Lake, Request::Propose(proposal)).await.unwrap();
-    process.bucket.set(|faults| faults.errors = 1.0);
-    sleep(OPENING * 2).await;
-    tables
+
+    /// Gets the verdict, and then its process dies.
+    async fn commit_and_die(&self, first: Ticket) {
+        let tickets = [first, self.close(&self.process, 1).await];
+        let proposal = Proposal::new(self.txn, self.tables.into(), &tickets, None);
+        self.process.writer.ask(LogId::Lake, Request::Propose(proposal)).await.unwrap();
+        self.process.bucket.set(|faults| faults.errors = 1.0);
+        sleep(SECOND).await;
+    }
+
+    /// The first table's next segment, dated as its last, with an append that may be a part.
+    async fn next_segment(&self, by: &Process, part: Option<Part>) -> Segment {
+        let state = by.logs.log(self.tables[0]).refresh().await.unwrap().state.clone();
+        let id = if part.is_some() { self.txn.request } else { by.writer.new_txn().request };
+        let action = Action::Change(Arc::default());
+        let records = vec![Record::Accepted { id, action, part, time: None }];
+        let (position, parent, time) = (state.position + 1, state.segment, state.time);
+        Segment { position, id: position, parent, time, records, ..Segment::default() }
+    }
+
+    async fn put(&self, by: &Process, segment: &Segment) {
+        let key = layout::segment(self.tables[0].into(), segment.position);
+        by.logs.objects().create(&key, codec::encode(segment)).await.unwrap();
+    }
+}
+
+/// A committed transaction whose part an append has passed, and which no segment has closed.
+async fn left_open(world: &World) -> (Steps, u64) {
+    let steps = Steps::begin(world).await;
+    assert!(matches!(steps.offer(0).await, Answer::Open(_)));
+    assert_eq!(append(&steps.process, &steps.tables[..1]).await.unwrap().marks[0].version, 3);
+    let ticket = steps.close(&steps.process, 0).await;
+    let place = ticket.place.unwrap();
+    steps.commit_and_die(ticket).await;
+    (steps, place)
+}
+
+/// A committed transaction whose part an earlier release opened until a time.
+async fn left_open_by_an_earlier_release(process: Process) -> Steps {
+    let steps = Steps::by(process).await;
+    let until = steps.process.logs.objects().now() + SECOND / 2;
+    let part = Part { open: Some(Opening { until, room: 32 }), ..steps.part() };
+    steps.put(&steps.process, &steps.next_segment(&steps.process, Some(part)).await).await;
+    steps.commit_and_die(Ticket { time: Time(until.0 + 32), ..Ticket::default() }).await;
+    steps
+}
+
+fn older(world: &World) -> Process {
+    let bucket = world.bucket();
+    let objects = Objects::new(Arc::new(Older(bucket.clone())), world.env(), world.policy);
+    Process::new(objects, bucket, Via::Direct, None)
+}
+
+fn read_only(world: &World) -> Process {
+    let reader = world.process(Via::Auto);
+    reader.bucket.script(|verb, _| (verb != Verb::Get).then_some(Fault::Rejected));
+    reader
 }
 
 async fn versions(reader: &Process) -> Result<Vec<u64>, Error> {
@@ -64,7 +143,7 @@ async fn versions(reader: &Process) -> Result<Vec<u64>, Error> {
 #[tokio::test(start_paused = true)]
 async fn an_append_does_not_wait_for_a_transactions_slowest_table() {
     let mut world = World::new(Profile::None, 1);
-    world.options.opening = Some(OPENING);
+    world.options.opens_among = 1;
     world.start_relay("r").await;
     let (first, second) = (world.process(Via::Relay), world.process(Via::Relay));
     let [a, b] = tables(&first).await;
@@ -73,74 +152,112 @@ async fn an_append_does_not_wait_for_a_transactions_slowest_table() {
     world
         .script(move |verb, key| (verb == Verb::Create && key.starts_with(&slow)).then_some(stall));
 
-    let both = tokio::spawn(async move { first.append(&[a, b]).await.unwrap().marks });
-    sleep(Duration::from_millis(50)).await;
+    let c = first.create("c").await;
+    let commit = |tables: [TableId; 2]| {
+        let first = first.clone();
+        tokio::spawn(async move { append(&first, &tables).await.unwrap().marks })
+    };
+    let both = commit([a, b]);
+    sleep(Duration::from_millis(20)).await;
+    // This one has saved its parts, and to close them would close the first's.
+    let later = commit([a, c]);
+    sleep(Duration::from_millis(30)).await;
     let began = Instant::now();
-    assert_eq!(second.append(&[a]).await.unwrap().marks[0].version, 3);
+    assert_eq!(append(&second, &[a]).await.unwrap().marks[0].version, 3);
     assert!(began.elapsed() < Duration::from_millis(100));
     let marks = both.await.unwrap();
     assert_eq!((marks[0].version, marks[1].version, marks[0].time), (4, 1, marks[1].time));
-    assert_eq!(versions(&second).await.unwrap(), [4, 1]);
+    assert_eq!(later.await.unwrap()[0].version, 5);
+    assert_eq!(versions(&second).await.unwrap(), [5, 1, 1]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn by_default_a_reader_that_may_not_write_reads_what_a_dead_coordinator_committed() {
     let world = World::new(Profile::None, 1);
-    after_a_crash(&world, false).await;
-    let reader = world.process(Via::Auto);
-    reader.bucket.script(|verb, _| (verb != Verb::Get).then_some(Fault::Rejected));
-    assert_eq!(versions(&reader).await.unwrap(), [3, 1]);
+    let (steps, _) = left_open(&world).await;
+    let reader = read_only(&world);
+    let head = reader.logs.log(steps.tables[0]).refresh().await.unwrap();
+    assert!(head.state.has_open(steps.txn));
+    assert_eq!(versions(&reader).await.unwrap(), [4, 1]);
+
+    let successor = world.process(Via::Direct);
+    assert_eq!(append(&successor, &steps.tables[..1]).await.unwrap().marks[0].version, 5);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_reader_closes_a_committed_part_or_has_a_relay_do_so_and_is_otherwise_refused() {
-    for has_relay in [false, true] {
-        let world = World::new(Profile::None, 1);
-        left_open(&world).await;
-        let read_only = || {
-            let reader = world.process(Via::Auto);
-            reader.bucket.script(|verb, _| (verb != Verb::Get).then_some(Fault::Rejected));
-            reader
-        };
-        let refused = versions(&read_only()).await;
-        assert!(
-            matches!(&refused, Err(Error::Unavailable(it)) if it.contains("ledgerline relay")),
-            "{refused:?}"
-        );
+async fn a_ticket_waits_for_a_write_that_is_passing_its_part() {
+    let world = World::new(Profile::None, 1);
+    let steps = Steps::begin(&world).await;
+    steps.offer(0).await;
+    let stall = Fault::Stall(SECOND / 4);
+    world.script(move |verb, key| (verb == Verb::Create && key.contains("/log/")).then_some(stall));
+    let close = async {
+        sleep(SECOND / 10).await;
+        steps.close(&steps.process, 0).await
+    };
+    let (saved, ticket) = tokio::join!(append(&steps.process, &steps.tables[..1]), close);
+    assert!(ticket.time >= saved.unwrap().marks[0].time);
+    assert_eq!(ticket.place, Some(5));
+}
 
-        if has_relay {
-            world.start_relay("r").await;
-        }
-        let reader = if has_relay { read_only() } else { world.process(Via::Direct) };
-        assert_eq!(versions(&reader).await.unwrap(), [3, 1]);
-    }
+#[tokio::test(start_paused = true)]
+async fn another_committer_gives_a_ticket_only_by_closing_the_part() {
+    let world = World::new(Profile::None, 1);
+    let steps = Steps::begin(&world).await;
+    steps.offer(0).await;
+    let ticket = steps.close(&world.process(Via::Direct), 0).await;
+    assert_eq!(ticket.place, Some(5));
+    let commit = async {
+        sleep(SECOND / 10).await;
+        let tickets = [ticket, steps.close(&steps.process, 1).await];
+        let proposal = Proposal::new(steps.txn, steps.tables.into(), &tickets, None);
+        steps.process.writer.ask(LogId::Lake, Request::Propose(proposal)).await.unwrap();
+    };
+    let (saved, ()) = tokio::join!(append(&steps.process, &steps.tables[..1]), commit);
+    assert_eq!(saved.unwrap().marks[0].version, 4, "the first committer let it pass");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_places_a_part_whose_verdict_names_a_lost_position() {
+    let world = World::new(Profile::None, 1);
+    let (steps, place) = left_open(&world).await;
+    let (log, witness) = (LogId::from(steps.tables[0]), world.process(Via::Direct).logs);
+    let end = codec::encode(&witness.log(log).refresh().await.unwrap().end());
+    witness.objects().put(&layout::bookmark(log), end, Hedging::Normal).await.unwrap();
+    world.memory.delete(&[layout::segment(log, place)]).await.unwrap();
+    assert!(matches!(versions(&read_only(&world)).await, Err(Error::Corrupt { .. })));
+
+    let report = repair(&world.process(Via::Direct).writer, false).await.unwrap();
+    assert!(report.unrepaired.is_empty(), "{report:?}");
+    assert_eq!(versions(&read_only(&world)).await.unwrap(), [3, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_part_that_an_earlier_release_left_open_is_refused_to_readers_until_the_upgrade() {
+    let world = World::new(Profile::None, 1);
+    left_open_by_an_earlier_release(older(&world)).await;
+    let refused = versions(&read_only(&world)).await;
+    assert!(
+        matches!(&refused, Err(Error::Unavailable(it)) if it.contains("ledgerline upgrade")),
+        "{refused:?}"
+    );
+    let writer = world.process(Via::Direct).writer;
+    upgrade(&writer, UpgradeOptions::default(), &|_, _| ()).await.unwrap();
+    assert_eq!(versions(&read_only(&world)).await.unwrap(), [3, 1]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_retention_does_not_run_from_a_verdict_whose_part_was_passed_later() {
     let world = World::new(Profile::None, 1);
-    let (table, cleaner) = (left_open(&world).await[0], world.process(Via::Direct));
-    let state = cleaner.logs.log(table).refresh().await.unwrap().state.clone();
-    let (id, change) = (cleaner.writer.new_txn().request, cleaner.staged(table).await);
-    let late = Segment {
-        position: state.position + 1,
-        id: 1,
-        parent: state.segment,
-        time: state.time,
-        records: vec![Record::Accepted {
-            id,
-            action: Action::Change(change.into()),
-            part: None,
-            time: None,
-        }],
-        ..Segment::default()
-    };
+    let steps = left_open_by_an_earlier_release(world.process(Via::Direct)).await;
+    let (table, cleaner) = (steps.tables[0], world.process(Via::Direct));
+    let late = steps.next_segment(&cleaner, None).await;
     sleep(RETENTION / 2).await;
     // A later segment shows when the verdict had landed.
     cleaner.create("c").await;
     sleep(RETENTION * 2).await;
-    let key = layout::segment(table.into(), late.position);
-    cleaner.logs.objects().create(&key, codec::encode(&late)).await.unwrap();
+    steps.put(&cleaner, &late).await;
+    cleaner.writer.record(table.into(), Action::Nothing).await.unwrap().unwrap();
 
     vacuum_table(&cleaner.writer, table, Options::default()).await.unwrap();
     assert_eq!(cleaner.logs.view(table, Target::Latest).await.unwrap().mark.version, 4);

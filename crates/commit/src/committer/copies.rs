@@ -53,8 +53,8 @@ pub(super) struct Stakes {
     pub is_hub: bool,
     /// Whether they have waited for the log to be opened, or it is so busy that others may wait for them.
     pub is_pressed: bool,
-    /// Whether the segment closes a part, whose transaction and readers wait for it.
-    pub closes: bool,
+    /// Whether an open part may have to wait for the segment to get its place.
+    pub holds_up_part: bool,
 }
 
 impl Stakes {
@@ -62,7 +62,8 @@ impl Stakes {
     pub fn hedging(self, segment: &Segment, excess: f64) -> Hedging {
         let has = |is_it: fn(&Record) -> bool| segment.records.iter().any(is_it);
         let least = match () {
-            () if self.closes => 4.0,
+            // Every table with a closed part waits for the slowest of these, so they are never stinted.
+            () if self.holds_up_part => 4.0 * excess,
             () if !has(|it| !matches!(it, Record::Note(_))) => return Hedging::Idle,
             () if !self.is_hub => 1.0,
             // Whole tables wait behind a transaction, in each of the logs that it passes through.

@@ -41,6 +41,7 @@ use self::tactics::Move;
 pub use self::tactics::{Orders, Stance, Tactics, write_time};
 use self::throttle::Throttles;
 use self::upkeep::Upkeep;
+pub(crate) use self::watchdog::patience_with_parts;
 use self::watchdog::{ABORT_TIMEOUT, Watchdog};
 use crate::machine::{Action, Event, Machine, Notice, Number, Plan, Start};
 use crate::{Delivery, Waiter, Worker, Writer};
@@ -370,8 +371,8 @@ impl Committer {
         }
         let (writer, receipts) = (self.writer.clone(), self.receipts.clone());
         writer.0.output.note(&segment);
-        let closes = self.machine.would_close(|| segment.time);
-        let hedging = self.tactics.claiming(&segment, closes, writer.0.output.excess());
+        let holds_up_part = self.machine.is_passing() || self.machine.must_close();
+        let hedging = self.tactics.claiming(&segment, holds_up_part, writer.0.output.excess());
         self.log.note_claim(&segment);
         self.packer.claiming(requests);
         let hedging = self.packer.hedging(&segment, hedging);

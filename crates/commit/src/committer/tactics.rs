@@ -231,8 +231,7 @@ impl Tactics {
 
     /// Whether it has a segment to write, now or soon, that no request has asked for.
     pub(super) fn has_chores(&self, machine: &Machine) -> bool {
-        let has_open_part = machine.tip().is_some_and(|it| it.state.open_parts().next().is_some());
-        let owes_notes = self.wrote_tip(machine) && (machine.has_notes() || has_open_part);
+        let owes_notes = self.wrote_tip(machine) && machine.has_notes();
         self.orders.stance != Stance::Standby && (owes_notes || self.orders.must_write)
     }
 
@@ -257,7 +256,12 @@ impl Tactics {
     }
 
     /// How to send this segment, which is about to be put by a process with this `excess` of output.
-    pub(super) fn claiming(&mut self, segment: &Segment, closes: bool, excess: f64) -> Hedging {
+    pub(super) fn claiming(
+        &mut self,
+        segment: &Segment,
+        holds_up_part: bool,
+        excess: f64,
+    ) -> Hedging {
         self.has_looked = false;
         // Before its first claim, a process has usually read the log and then uploaded its files.
         let fresh_for = self.write_time() * if self.has_won() { 1 } else { 4 };
@@ -269,7 +273,8 @@ impl Tactics {
         self.long_streak = (excess as u32 * 2).min(LONGEST_STREAK);
         self.load = 0.8 * self.load + 0.2 * segment.records.len() as f64;
         let is_pressed = !self.has_won() || self.moved.elapsed() < self.write_time() * 2;
-        let stakes = Stakes { load: self.load, is_hub: self.orders.is_hub, is_pressed, closes };
+        let stakes =
+            Stakes { load: self.load, is_hub: self.orders.is_hub, is_pressed, holds_up_part };
         self.hedging = stakes.hedging(segment, excess);
         match self.hedging {
             Hedging::Idle => Hedging::Idle,
@@ -373,11 +378,11 @@ impl Tactics {
     }
 
     /// Notes usually ride with the next commit. A leader's followers wait for them, though, and a
-    /// transaction waits for the segment that closes its part.
+    /// transaction may wait for the segment that closes its part.
     fn are_notes_due(&self, machine: &Machine) -> bool {
         let is_urgent = self.orders.stance == Stance::Leader || self.is_closing;
         (is_urgent || self.moved.elapsed() > NOTE_AFTER) && machine.has_notes()
-            || machine.would_close(|| self.objects.now())
+            || machine.must_close()
     }
 
     fn write_time(&self) -> Duration {

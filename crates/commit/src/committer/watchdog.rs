@@ -30,6 +30,12 @@ const SKEW: Duration = Duration::from_secs(2);
 /// An abort that has brought no verdict in this time is sent again.
 pub(super) const ABORT_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// How long a first attempt's part may wait for its verdict. Aborting transactions that are merely slow
+/// would have them all start again, and be slower.
+pub(crate) fn patience_with_parts(writer: &Writer) -> Duration {
+    PATIENCE.max(writer.verdict_wait().usual() * 4).max(write_time(writer.objects()) * WRITES)
+}
+
 pub(super) struct Watchdog {
     writer: Writer,
     watched: BTreeMap<Undecided, Watch>,
@@ -84,9 +90,7 @@ impl Watchdog {
 
     fn begin(&self, part: Undecided, written: Time, is_inherited: bool) -> Watch {
         let (objects, now) = (self.writer.objects(), Instant::now());
-        // Aborting transactions that are merely slow would have them all start again, and be slower.
-        let patience =
-            PATIENCE.max(self.writer.verdict_wait().usual() * 4).max(write_time(objects) * WRITES);
+        let patience = patience_with_parts(&self.writer);
         // Later attempts get longer, so that a slow transaction finishes in the end.
         let patience = patience * (1 + part.txn.attempt.min(8));
         let patience = patience + objects.env().jitter(patience / 8);

@@ -129,6 +129,11 @@ impl Window {
         self.taken(&self.state.lock()) <= FEW
     }
 
+    /// How many are under way.
+    pub fn count(&self) -> usize {
+        self.taken(&self.state.lock())
+    }
+
     fn taken(&self, state: &State) -> usize {
         state.count.saturating_sub(self.free.available_permits())
     }

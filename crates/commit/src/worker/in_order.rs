@@ -149,7 +149,7 @@ mod tests {
         let (mut gate, mut passed) = (InOrder::default(), [Vec::new(), Vec::new()]);
         let client = |waiter: Arc<Waiter>| waiter.part().map(|it| it.id.client.0);
         for &(number, follows) in parts {
-            let part = Some(Part { attempt: 0, since: 0, tables: Arc::default(), open: None });
+            let part = Some(Part::default());
             let write = Write::new(txn(number).request, Action::Nothing);
             let write = Write { part, follows: follows.map(txn), ..write };
             let (waiter, _) = Waiter::new(Request::Write(write), Delivery::default());

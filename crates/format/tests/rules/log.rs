@@ -143,7 +143,7 @@ pub fn part(txn: TxnId, change: Change) -> Request {
     write_as(
         txn.request,
         change,
-        Some(Part { attempt: txn.attempt, since: 0, tables: [].into(), open: None }),
+        Some(Part { attempt: txn.attempt, since: 0, tables: [].into(), ..Part::default() }),
     )
 }
 
@@ -162,7 +162,7 @@ fn write_as(id: RequestId, change: Change, part: Option<Part>) -> Request {
 }
 
 pub fn committed(txn: TxnId, position: u64, time: Time) -> Verdict {
-    Verdict { txn, position, ruling: Ruling::Commit { time, naming: None } }
+    Verdict { txn, position, ruling: Ruling::commit(time, None) }
 }
 
 pub fn aborted(txn: TxnId) -> Verdict {

@@ -45,6 +45,7 @@ fn name_at(lake: &mut Log, second: u64, table: u64, from: Option<&str>, to: Opti
     let (table, from, to) = (TableId(table), from.map(Into::into), to.map(Into::into));
     let ruling = Ruling::Commit {
         time: at(second),
+        places: [].into(),
         naming: Some(Naming { table, from, to, retention: None, dropped_at: None }.into()),
     };
     let verdict = Verdict { txn: txn(second, 0), position: lake.state.position + 1, ruling };

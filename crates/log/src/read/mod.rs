@@ -30,7 +30,6 @@ pub use locate::Limit;
 pub use names::{Description, check_name};
 pub use observed::Observed;
 pub use replay::{Replay, Run};
-pub use unplaced::Closer;
 pub(crate) use verdicts::noted;
 pub use view::{Reach, Target, View};
 

@@ -146,7 +146,7 @@ impl Logs {
         head: Arc<Head>,
         verdicts: &[Verdict],
     ) -> Result<(Arc<Head>, bool)> {
-        let Some((txn, _)) = head.state.unplaced(verdicts) else {
+        let Some(txn) = head.state.unplaced(verdicts) else {
             return Ok((noted(log, head, verdicts), true));
         };
         let head = noted(log, Box::pin(self.placed(log, head, verdicts)).await?, verdicts);

@@ -54,10 +54,17 @@ impl Rule {
             Self::VerdictChecksNames | Self::DropIsFinal => ("transactions/names", Conflicts),
             Self::FirstVerdictWins => ("transactions/cycle", Saved),
             Self::OnlyCommitVouches => ("transactions/brief", AllOrNone),
-            Self::OnlyTheLogCloses => ("transactions/open", Saved),
-            Self::ReadUntilPlaced => ("transactions/open", Fresh),
-            Self::TimeAfterOpening => ("transactions/open", AllOrNone),
-            Self::RoomForPassing => ("transactions/open-chain", AllOrNone),
+            Self::OnlyBlindPartsOpen => ("transactions/open-conflicts", Conflicts),
+            Self::OthersCloseAll
+            | Self::PassingClaimDelaysPromise
+            | Self::FailedClaimMayLand
+            | Self::NextSegmentKeepsPromise => ("transactions/open-pair", Saved),
+            Self::OnlyTheWinnerPromises => ("transactions/open-failover", Saved),
+            Self::PromiseFromConfirmedHead | Self::VerdictNamesPlaces => {
+                ("transactions/open-pair", Fresh)
+            }
+            Self::DateFromClosing => ("transactions/open-pair", AllOrNone),
+            Self::PlaceFromTicketsPosition => ("transactions/open-pair", Exact),
             Self::BreakCycles => ("transactions/cycle", Progress),
             Self::AllPartsSaved
             | Self::VerdictsInOrder

@@ -2,7 +2,7 @@
 
 use super::{Case, Setup};
 use crate::transactions::{Cast, Job};
-use crate::work::Work::{self, Append, Create, Delete, Read};
+use crate::work::Work::{self, Append, Create, Delete, Derive, Read};
 
 const fn commit(parts: &'static [(usize, Work)]) -> Job {
     Job { parts, is_transaction: false, naming: None }
@@ -30,11 +30,14 @@ const TWO_TABLES: Cast = Cast {
     generations: 0,
     has_reader: true,
     is_brief: false,
-    opens: false,
+    holders: &[],
+    mishaps: 0,
 };
 const ONE_PART: Job = transaction(&[(0, Append)]);
 const BRIEF: Cast = Cast { is_brief: true, has_reader: false, ..TWO_TABLES };
-const OPEN: Cast = Cast { opens: true, ..TWO_TABLES };
+const OPEN: Cast = Cast { holders: &[0], mishaps: 1, ..TWO_TABLES };
+const ONE_OPEN: Cast = Cast { tables: &[Some("a")], has_reader: false, ..OPEN };
+const PASSES: &str = "a write passes a part";
 const BOTH_ENDINGS: &[&str] = &["a brief proposal commits", "a brief proposal is not vouched for"];
 
 pub const CASES: &[Case] = &[
@@ -116,44 +119,98 @@ pub const CASES: &[Case] = &[
         branches: BOTH_ENDINGS,
     },
     Case {
-        name: "transactions/open",
+        name: "transactions/open-pair",
+        is_short: true,
+        setup: Setup::Transactions(Cast { jobs: &[APPEND_TO_BOTH, APPEND], ..OPEN }),
+        branches: &[
+            PASSES,
+            "a write passes after its put has failed",
+            "a false tip has an open part",
+            "a committer that has been passed gives a promise",
+            "an older head does without a committed part",
+        ],
+    },
+    Case {
+        name: "transactions/open-failover",
         is_short: true,
         setup: Setup::Transactions(Cast {
-            jobs: &[APPEND_TO_BOTH, APPEND, commit(&[(1, Delete(1))])],
-            ..OPEN
+            jobs: &[ONE_PART, APPEND],
+            holders: &[0, 0],
+            ..ONE_OPEN
         }),
-        branches: &["a write passes a part", "a write passes a committed part", "a reader waits"],
+        branches: &[PASSES],
+    },
+    Case {
+        name: "transactions/open-conflicts",
+        is_short: true,
+        setup: Setup::Transactions(Cast {
+            jobs: &[transaction(&[(0, Derive)]), APPEND],
+            ..ONE_OPEN
+        }),
+        branches: &["a write is refused"],
     },
     Case {
         name: "transactions/open-chain",
         is_short: true,
         setup: Setup::Transactions(Cast {
-            tables: &[Some("a")],
-            jobs: &[ONE_PART, ONE_PART, APPEND, APPEND],
-            has_reader: false,
-            ..OPEN
+            jobs: &[ONE_PART, ONE_PART, APPEND],
+            mishaps: 0,
+            ..ONE_OPEN
         }),
-        branches: &["a write passes a part"],
+        branches: &[PASSES, "a promise is given beside a claim"],
+    },
+    Case {
+        name: "transactions/open-long-chain",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            jobs: &[ONE_PART, ONE_PART, APPEND, APPEND],
+            mishaps: 0,
+            ..ONE_OPEN
+        }),
+        branches: &[PASSES],
+    },
+    Case {
+        name: "transactions/open-rivals",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            jobs: &[ONE_PART, ONE_PART, APPEND],
+            holders: &[0, 0],
+            ..ONE_OPEN
+        }),
+        branches: &[PASSES],
+    },
+    Case {
+        name: "transactions/open-deletes",
+        is_short: true,
+        setup: Setup::Transactions(Cast {
+            jobs: &[ONE_PART, transaction(&[(0, Delete(1))]), commit(&[(0, Delete(1))])],
+            mishaps: 0,
+            ..ONE_OPEN
+        }),
+        branches: &["a write is refused"],
     },
     Case {
         name: "transactions/open-brief",
         is_short: false,
         setup: Setup::Transactions(Cast {
-            tables: &[Some("a")],
             jobs: &[ONE_PART, ONE_PART, ONE_PART, APPEND],
-            opens: true,
-            ..BRIEF
+            is_brief: true,
+            mishaps: 0,
+            ..ONE_OPEN
         }),
-        branches: &["a write passes a part", "a brief proposal commits"],
+        branches: &[PASSES, "a brief proposal commits"],
     },
     Case {
         name: "transactions/open-cycle",
         is_short: false,
         setup: Setup::Transactions(Cast {
-            jobs: &[APPEND_TO_BOTH, transaction(&[(0, Delete(1)), (1, Append)]), APPEND],
+            jobs: &[APPEND_TO_BOTH, APPEND_TO_BOTH, APPEND],
+            holders: &[0, 1],
+            mishaps: 0,
+            has_reader: false,
             ..OPEN
         }),
-        branches: &["a cycle is broken", "a write passes a part", "a reader waits"],
+        branches: &[PASSES, "a cycle is broken"],
     },
     Case {
         name: "transactions/open-forgetting",
@@ -163,7 +220,7 @@ pub const CASES: &[Case] = &[
             generations: 2,
             ..OPEN
         }),
-        branches: &["a write passes a part", "a commit verdict is trimmed under a reader"],
+        branches: &[PASSES, "a commit verdict is trimmed under a reader"],
     },
     Case {
         name: "transactions/brief-cycle",

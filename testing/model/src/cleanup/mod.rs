@@ -183,7 +183,7 @@ impl Protocol for Cleanup {
             Step::Prepare(job, _) => self.prepare(world, job),
             Step::Send(job, _) => self.send(world, job, remarks),
             Step::Abort(job) => world.decide(job, Ruling::Abort),
-            Step::Commit(job) => world.decide(job, Ruling::Commit { time: Time(0), naming: None }),
+            Step::Commit(job) => world.decide(job, Ruling::commit(Time(0), None)),
             Step::DeleteData(job) => self.delete_data(world, job, remarks),
             Step::Trim(job) => self.trim(world, job, remarks),
         }

@@ -3,16 +3,18 @@
 //! Drivers keep no state but their tickets. Any part or proposal that could have been sent may
 //! arrive at any later time, which covers crashes, pauses, hedged copies and a second coordinator.
 
+mod holders;
 mod promises;
 mod reader;
 
 use std::collections::BTreeMap;
 
 use ledgerline_format::{
-    Answer, Naming, Opening, Position, Proposal, Request, RequestId, Ruling, TableId, Ticket, Time,
-    TxnId, Undecided, Verdict, Write,
+    Answer, Naming, Position, Proposal, Request, RequestId, Ruling, TableId, Ticket, Time, TxnId,
+    Undecided, Verdict, Write,
 };
 
+use self::holders::Holder;
 use self::reader::Reader;
 use crate::ledger::{Digested, Ledger};
 use crate::rules::{Rule, Rules};
@@ -22,14 +24,10 @@ use crate::work::{self, Work};
 /// Table 0's committers run this far ahead of all the others.
 const FAST_CLOCK: Time = Time(1000);
 
-/// The first job's opening ends at the second of these times, and any other's at the last.
-const TICKS: [Time; 3] = [Time(1999), Time(2000), Time(3000)];
-const LEAP: Time = Time(9000);
-
 /// A transaction, or a commit to one table.
 #[derive(Clone, Copy)]
 pub struct Job {
-    /// Each of its tables, and what it does there.
+    /// Each of its tables in order, and what it does there.
     pub parts: &'static [(usize, Work)],
     pub is_transaction: bool,
     /// The name that its first table gives up, and the one that it takes.
@@ -50,8 +48,10 @@ pub struct Cast {
     pub has_reader: bool,
     /// Whether coordinators ask for brief tickets first.
     pub is_brief: bool,
-    /// Whether they offer openings. The tables' clocks then move, and the lake's may leap ahead.
-    pub opens: bool,
+    /// The table of each committer that keeps parts open. Coordinators make offers to those tables.
+    pub holders: &'static [usize],
+    /// How many of their claims may seem to fail, or be won in a trimmed position.
+    pub mishaps: u8,
 }
 
 pub struct Transactions {
@@ -69,6 +69,8 @@ pub struct World {
     floor: Position,
     generations: u8,
     tables: Vec<Ledger>,
+    holders: Vec<Holder>,
+    mishaps: u8,
     /// The tickets that coordinators hold.
     tickets: Tickets,
     /// The whole ones that they have asked for in place of brief ones.
@@ -85,8 +87,8 @@ pub enum Step {
     TimeOut { job: usize, attempt: u32, table: usize },
     GiveUp { job: usize, attempt: u32 },
     Note { job: usize, attempt: u32, table: usize },
-    Tick { table: usize, to: Time },
-    Leap,
+    Close { job: usize, attempt: u32, table: usize },
+    Holder(usize, holders::Step),
     NextGeneration,
     TrimLake(Position),
     Read(reader::Step),
@@ -183,7 +185,13 @@ impl Transactions {
                 if world.tickets.get(&(txn, table)).is_some_and(|it| is_brief(txn, it)) {
                     steps.push(Step::SendForWhole { job, attempt, table });
                 }
+                for (index, holder) in world.holders.iter().enumerate() {
+                    let own = holder.steps_for(world, job, attempt, table);
+                    steps.extend(own.into_iter().map(|step| Step::Holder(index, step)));
+                }
                 if world.undecided(txn, table).is_some() {
+                    let may_be_open = self.cast.holders.contains(&table);
+                    steps.extend(may_be_open.then_some(Step::Close { job, attempt, table }));
                     steps.push(Step::TimeOut { job, attempt, table });
                     steps.push(Step::Note { job, attempt, table });
                 }
@@ -214,6 +222,18 @@ impl Transactions {
         }
     }
 
+    /// What is sent to a table for an attempt. Its part is offered as open, unless it is sent again.
+    fn request(&self, world: &World, txn: TxnId, table: usize, is_again: bool) -> Option<Request> {
+        let job = self.cast.jobs[job_of(txn.request)];
+        let (_, work) = job.parts.iter().find(|(at, _)| *at == table)?;
+        let is_brief = self.cast.is_brief && !is_again;
+        let mut part = job.is_transaction.then(|| work::part(txn.attempt, self.since(world, txn)));
+        if let Some(part) = part.as_mut().filter(|_| self.cast.holders.contains(&table)) {
+            part.open_in = (!is_again).then_some(TableId(table as u64));
+        }
+        Some(Request::Write(Write { is_brief, ..work.write(txn.request, part) }))
+    }
+
     fn send(
         &self,
         world: &mut World,
@@ -222,30 +242,14 @@ impl Transactions {
         is_again: bool,
         remarks: &mut Remarks,
     ) {
-        let job = self.cast.jobs[job_of(txn.request)];
-        let Some((_, work)) = job.parts.iter().find(|(at, _)| *at == table) else { return };
-        let is_brief = self.cast.is_brief && !is_again;
-        let mut part = job.is_transaction.then(|| work::part(txn.attempt, self.since(world, txn)));
-        if let Some(part) = part.as_mut().filter(|_| self.cast.opens) {
-            part.open = Some(Opening { until: TICKS[1 + job_of(txn.request).min(1)], room: 0 });
-        }
-        let request = Request::Write(Write { is_brief, ..work.write(txn.request, part) });
-        let next = world.tables[table].submit(&[&request], self.rules);
-        if !job.is_transaction && next != world.tables[table] {
-            let is_committed = next.state.unplaced(&world.lake.verdicts).is_some();
-            remarks.reach_if(next.state.open_parts().next().is_some(), "a write passes a part");
-            remarks.reach_if(is_committed, "a write passes a committed part");
-        }
-        world.tables[table] = next;
+        let Some(request) = self.request(world, txn, table, is_again) else { return };
+        world.tables[table] = match self.cast.holders.contains(&table) {
+            true => self.by_rival(&world.tables[table], &[], std::slice::from_ref(&request)),
+            false => world.tables[table].submit(&[&request], self.rules),
+        };
         let held = if is_again { &mut world.whole_tickets } else { &mut world.tickets };
         match world.tables[table].state.answer(&request) {
-            Some(Answer::Placed(mut ticket)) if !held.contains_key(&(txn, table)) => {
-                let state = &world.tables[table].state;
-                if self.rules.lacks(Rule::TimeAfterOpening) {
-                    ticket.time = state.time.max(state.table.mark.time);
-                } else if self.rules.lacks(Rule::RoomForPassing) {
-                    ticket.untimed = ticket.untimed.min(state.queue.len() as u32 - 1);
-                }
+            Some(Answer::Placed(ticket)) if !held.contains_key(&(txn, table)) => {
                 let is_late = world.lake.verdicts.iter().any(|verdict| verdict.txn == txn);
                 remarks.reach_if(is_late, "a part arrives after its verdict");
                 held.insert((txn, table), Digested::new(ticket));
@@ -258,7 +262,9 @@ impl Transactions {
     fn propose(&self, world: &mut World, txn: TxnId, tickets: &[Ticket], remarks: &mut Remarks) {
         let job = self.cast.jobs[job_of(txn.request)];
         let naming = job.naming.map(|names| naming(job.parts[0].0, names));
-        let proposal = Proposal::new(txn, [].into(), tickets, naming);
+        let tables = job.parts.iter().map(|(table, _)| TableId(*table as u64));
+        let tables = tables.filter(|_| !self.cast.holders.is_empty()).collect();
+        let proposal = Proposal::new(txn, tables, tickets, naming);
         let (is_brief, request) = (proposal.is_brief(), Request::Propose(proposal));
         let decided = world.lake.verdicts.len();
         world.lake = world.lake.submit_to_lake(&request, self.rules);
@@ -293,7 +299,10 @@ impl Transactions {
                 abort(part)
             }
         };
-        world.tables[table] = world.tables[table].note(&verdict);
+        world.tables[table] = match self.cast.holders.contains(&table) {
+            true => self.by_rival(&world.tables[table], &[verdict], &[]),
+            false => world.tables[table].note(&verdict),
+        };
     }
 
     fn look_up(&self, lake: &Ledger, floor: Position, part: Undecided) -> Lookup {
@@ -342,17 +351,19 @@ impl Protocol for Transactions {
         let mut tables = Vec::new();
         for (table, name) in self.cast.tables.iter().enumerate() {
             let clock = if table == 0 { FAST_CLOCK } else { Time(0) };
-            let new = if self.cast.opens { work::busy_table } else { work::new_table };
+            let new =
+                if self.cast.holders.contains(&table) { work::busy_table } else { work::new_table };
             tables.push(name.map_or_else(|| Ledger::empty(clock), |_| new(clock)));
             if name.is_some() {
-                let naming = Some(Box::new(naming(table, (None, *name))));
-                let ruling = Ruling::Commit { time: Time(0), naming };
+                let ruling = Ruling::commit(Time(0), Some(naming(table, (None, *name))));
                 lake = lake.presuppose(&Verdict { txn: txn(100 + table, 0), position: 0, ruling });
             }
         }
         let reader = if self.cast.has_reader { Reader::Idle } else { Reader::Done };
         let (tickets, whole_tickets) = Default::default();
-        World { lake, floor: 0, generations: 0, tables, tickets, whole_tickets, reader }
+        let holders = self.cast.holders.iter().map(|at| Holder::new(*at)).collect();
+        let (floor, generations, mishaps) = (0, 0, 0);
+        World { lake, floor, generations, tables, holders, mishaps, tickets, whole_tickets, reader }
     }
 
     fn steps(&self, world: &World) -> Vec<Step> {
@@ -360,12 +371,9 @@ impl Protocol for Transactions {
         for job in 0..self.cast.jobs.len() {
             self.steps_of_job(world, job, &mut steps);
         }
-        if self.cast.opens {
-            steps.extend(world.tables.iter().enumerate().filter_map(|(table, log)| {
-                let to = TICKS.into_iter().find(|tick| *tick > log.state.time)?;
-                log.state.open_parts().next().map(|_| Step::Tick { table, to })
-            }));
-            steps.extend((world.lake.state.time < LEAP).then_some(Step::Leap));
+        for (index, holder) in world.holders.iter().enumerate() {
+            let own = holder.steps(world, world.mishaps < self.cast.mishaps);
+            steps.extend(own.into_iter().map(|step| Step::Holder(index, step)));
         }
         if world.generations < self.cast.generations {
             steps.push(Step::NextGeneration);
@@ -410,8 +418,8 @@ impl Protocol for Transactions {
                     self.note(world, part, table, remarks);
                 }
             }
-            Step::Tick { table, to } => world.tables[table] = world.tables[table].dated(to),
-            Step::Leap => world.lake = world.lake.dated(LEAP),
+            Step::Close { job, attempt, table } => self.close(world, txn(job, attempt), table),
+            Step::Holder(index, step) => self.hold(world, index, step, remarks),
             Step::NextGeneration => {
                 world.generations += 1;
                 world.lake = world.lake.age(self.rules);
@@ -420,6 +428,8 @@ impl Protocol for Transactions {
             Step::Read(_) => self.read(world, remarks),
         }
         self.drop_spent_tickets(world);
+        let may_err = world.mishaps < self.cast.mishaps;
+        world.holders.iter_mut().for_each(|holder| holder.drop_spent(&world.tables, may_err));
         if (&world.lake, &world.tables) != (&before.lake, &before.tables) {
             self.check_logs(&before, world, remarks);
         }

@@ -4,7 +4,7 @@ use ledgerline_format::{Answer, Commit, Proposal, Ruling, TableId, Time, Undecid
 
 use super::{Lookup, Transactions, World, is_commit, job_of, look_up};
 use crate::ledger::Ledger;
-use crate::rules::{Rule, Rules};
+use crate::rules::Rule;
 use crate::search::{Promise, Remarks};
 use crate::work::Work;
 
@@ -13,11 +13,15 @@ pub type Jobs = u8;
 
 impl World {
     /// A table with every verdict so far applied, whether or not it is noted or trimmed.
-    pub(super) fn settled(&self, table: usize, rules: Rules) -> Ledger {
-        let table = &self.tables[table];
+    pub(super) fn settled(&self, table: usize) -> Ledger {
+        self.with_verdicts(&self.tables[table])
+    }
+
+    /// The same of any head of a table.
+    pub(super) fn with_verdicts(&self, table: &Ledger) -> Ledger {
         table.state.undecided().fold(table.clone(), |table, part| {
             match look_up(&self.lake, 0, part) {
-                Lookup::Found(verdict) => table.overlaid(&verdict, rules),
+                Lookup::Found(verdict) => table.overlaid(&verdict),
                 Lookup::Pending | Lookup::Lost => table,
             }
         })
@@ -65,17 +69,14 @@ impl Transactions {
     }
 
     pub(super) fn check_logs(&self, before: &World, world: &World, remarks: &mut Remarks) {
-        let tables: Vec<Ledger> =
-            (0..world.tables.len()).map(|at| world.settled(at, self.rules)).collect();
+        let tables: Vec<Ledger> = (0..world.tables.len()).map(|at| world.settled(at)).collect();
         for (at, table) in tables.iter().enumerate() {
             let commits = &table.commits;
-            remarks.require(
-                Promise::Saved,
-                is_prefix(&before.settled(at, self.rules).commits, commits),
-            );
+            remarks.require(Promise::Saved, is_prefix(&before.settled(at).commits, commits));
             remarks.require(Promise::Exact, commits.is_sorted_by(|a, b| a.mark.time < b.mark.time));
             self.check_conflicts(at, commits, remarks);
         }
+        self.cast.holders.iter().for_each(|table| self.check_places(world, *table, remarks));
         self.check_times(world, &tables, remarks);
         self.check_names(world, remarks);
         self.check_write_skew(world, remarks);
@@ -114,7 +115,9 @@ impl Transactions {
         let mut names: Vec<Option<&str>> = self.cast.tables.to_vec();
         let mut past = Vec::new();
         for verdict in &world.lake.verdicts {
-            let Ruling::Commit { naming: Some(naming), time } = &verdict.ruling else { continue };
+            let Ruling::Commit { naming: Some(naming), time, .. } = &verdict.ruling else {
+                continue;
+            };
             let TableId(table) = naming.table;
             let (from, to) = (naming.from.as_deref(), naming.to.as_deref());
             remarks.require(Promise::Conflicts, names[table as usize] == from);

@@ -59,8 +59,7 @@ impl Transactions {
     }
 
     fn begin(&self, world: &World) -> Snapshot {
-        let saved =
-            (0..world.tables.len()).map(|at| self.jobs_in(&world.settled(at, self.rules).commits));
+        let saved = (0..world.tables.len()).map(|at| self.jobs_in(&world.settled(at).commits));
         let owed = saved.fold(world.committed(), |owed, jobs| owed | jobs);
         let lake = world.lake.clone();
         Snapshot { lake, table: 0, held: None, lost: Vec::new(), owed, seen: 0, missed: 0 }
@@ -119,11 +118,7 @@ impl Transactions {
                     return None;
                 }
             };
-            copy = copy.overlaid(&verdict, self.rules);
-        }
-        if copy.state.unplaced(&[]).is_some() && self.rules.has(Rule::ReadUntilPlaced) {
-            remarks.reach("a reader waits");
-            return None;
+            copy = copy.overlaid(&verdict);
         }
         remarks.reach_if(copy.commits.len() > table.commits.len(), "a reader overlays a verdict");
         Some(copy)
@@ -142,7 +137,7 @@ impl Transactions {
         snapshot.missed |= self.jobs_changing(at) & !seen;
         remarks.require(Promise::AllOrNone, snapshot.seen & snapshot.missed == 0);
         remarks.require(Promise::Fresh, snapshot.owed & snapshot.missed == 0);
-        remarks.require(Promise::Exact, is_prefix(commits, &world.settled(at, self.rules).commits));
+        remarks.require(Promise::Exact, is_prefix(commits, &world.settled(at).commits));
 
         let is_named = snapshot.lake.state.catalog.names.values().any(|t| *t == TableId(at as u64));
         let is_drop =

@@ -38,7 +38,7 @@ fn txn(logs: &Logs, client: u64) -> TxnId {
 }
 
 async fn plant_part(logs: &Logs, log: LogId, txn: TxnId, since: Position) {
-    let part = Some(Part { attempt: 0, since, tables: [].into(), open: None });
+    let part = Some(Part { attempt: 0, since, tables: [].into(), ..Part::default() });
     plant(logs, log, |_| Record::Accepted {
         id: txn.request,
         action: Action::Nothing,

@@ -109,9 +109,6 @@ impl Client {
     pub(super) fn definition(&self) -> Definition {
         let settings = &self.world.plan.settings;
         let (retention, grace) = (settings.retention, settings.grace);
-        let mut new = Definition { next_column: 2, retention, grace, ..Definition::default() };
-        let plan = &self.world.plan;
-        new.properties.extend(plan.opening.map(|_| ("open-parts".into(), "true".into())));
-        new
+        Definition { next_column: 2, retention, grace, ..Definition::default() }
     }
 }

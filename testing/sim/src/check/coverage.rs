@@ -123,7 +123,7 @@ fn record(record: &Record) -> Option<&'static str> {
         Record::Accepted { action: Action::Checkpoint(checkpoint), .. } => {
             return (checkpoint.number % STRETCH == 0).then_some("write set: a stretch ended");
         }
-        Record::Accepted { part: Some(part), .. } if part.open.is_some() => "open part: saved",
+        Record::Accepted { part: Some(part), .. } if part.open_in.is_some() => "open part: saved",
         Record::Accepted { .. } | Record::Note(_) => return None,
         Record::Refused { refusal: why, .. } => return refusal(why),
         Record::Proposal(it) if it.is_brief() => "log: brief proposal that had to wait",

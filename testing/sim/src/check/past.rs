@@ -21,7 +21,7 @@ struct Dated<'a> {
 
 fn namings<'a>(Evidence { truth, .. }: &'a Evidence, past: &Past) -> Vec<Dated<'a>> {
     let dated = truth.lake.iter().flat_map(verdicts_in).filter_map(|verdict| {
-        let Ruling::Commit { time, naming } = &verdict.ruling else { return None };
+        let Ruling::Commit { time, naming, .. } = &verdict.ruling else { return None };
         let written = past.lives[&layout::segment(LogId::Lake, verdict.position)].written;
         Some(Dated { naming: naming.as_deref()?, time: *time, written })
     });

@@ -41,7 +41,7 @@ pub struct Table {
     pub commits: Vec<Commit>,
     /// The parts that changed nothing, each with the number of commits ahead of it.
     pub only_read: BTreeMap<RequestId, usize>,
-    /// Writes that wait for an undecided or an open part, and are sure to be commits.
+    /// Writes that wait for an undecided part, and are sure to be commits.
     pub queued: Vec<usize>,
     /// Every part, with its fate if it has one yet.
     pub parts: Vec<(TxnId, Option<Ruling>)>,
@@ -159,8 +159,7 @@ impl Table {
     fn new(id: TableId, segments: Vec<Segment>, lake_log: &Verdicts, history: &History) -> Self {
         let mut table = Self::default();
         let mut is_held_up = false;
-        for (&Segment { mut time, position, .. }, record, is_open) in Places::of(&segments).from(0)
-        {
+        for (&Segment { mut time, position, .. }, record, _) in Places::of(&segments).from(0) {
             let Record::Accepted { id: request, action, part, time: own } = record else {
                 continue;
             };
@@ -170,7 +169,7 @@ impl Table {
                 let txn = TxnId { request: *request, attempt: part.attempt };
                 let ruling = lake_log.ruling(txn, part);
                 table.parts.push((txn, ruling.as_ref().map(|(ruling, _)| ruling.clone())));
-                is_held_up |= ruling.is_none() || is_open;
+                is_held_up |= ruling.is_none();
                 let Some((Ruling::Commit { time: at, .. }, position)) = ruling else { continue };
                 (time, lake) = (at, position);
             }

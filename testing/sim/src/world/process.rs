@@ -11,13 +11,12 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::BoxFuture;
 use ledgerline_bucket::testing::Verb;
 use ledgerline_bucket::{
     Bucket, Creation, Env, Errand, Failure, Listed, Object, Objects, Policy, Redemption,
 };
 use ledgerline_commit::{Options, Writer};
-use ledgerline_format::{Action, LogId, Record, Segment, Time, codec};
+use ledgerline_format::{Action, Record, Segment, Time, codec};
 use ledgerline_log::{Logs, Observed};
 use ledgerline_manifest::Shape;
 use ledgerline_relay::{Member, Relay, Router, Via};
@@ -40,16 +39,6 @@ pub enum Role {
     Cleaner,
     /// Serves at the address with this number.
     Relay(u64),
-}
-
-/// What a process with no right to write meets, if it has to close an open part.
-#[derive(Debug)]
-struct MayNotWrite;
-
-impl ledgerline_log::Closer for MayNotWrite {
-    fn close(&self, _: LogId, _: Time) -> BoxFuture<'_, ledgerline_format::Result<()>> {
-        Box::pin(async { Err(ledgerline_format::Error::Denied("it may only read".to_owned())) })
-    }
 }
 
 /// Until when each thing is wrong with a process.
@@ -127,9 +116,6 @@ impl Process {
     pub fn open(self: &Arc<Self>) -> (Writer, Arc<Router>) {
         let via = if let Role::Writer(via) = self.role { via } else { Via::Auto };
         let logs = self.logs();
-        if matches!(self.role, Role::Reader | Role::Verifier) {
-            logs.close_through(Box::new(MayNotWrite));
-        }
         let router = Router::new(logs.objects().clone(), via, Some(self.clone()));
         (Writer::new(logs, router.clone(), self.options()), router)
     }
@@ -162,8 +148,8 @@ impl Process {
         Options {
             timeout: settings.timeout,
             checkpoint_every: settings.checkpoint_every,
+            opens_among: 0,
             pack_bytes: settings.pack_bytes,
-            opening: self.world.plan.opening,
             ..Options::default()
         }
     }

@@ -224,11 +224,6 @@ fn a_backup_is_whole_whenever_its_copiers_are_killed() {
 /// Saves round after round beside a stream to each of two tables, and one of transactions on both.
 async fn assert_no_round_tears(sites: &Sites, process: impl Fn(u64) -> Process, pause: Duration) {
     let tables = [process(0).create("a").await, process(1).create("b").await];
-    for name in ["a", "b"] {
-        let table = open(&sites.home).table(name).await.unwrap();
-        let opens = [("open-parts".to_owned(), Some("true".to_owned()))];
-        table.configure(None, None, None, opens.into()).await.unwrap();
-    }
     let mut actors = JoinSet::new();
     for (which, tables) in (0..).zip([&tables[..1], &tables[1..], &tables, &tables, &tables]) {
         let (writer, tables) = (process(which.min(2)).writer, tables.to_vec());
@@ -271,7 +266,7 @@ fn no_clock_can_make_a_round_tear_a_transaction() {
 #[test]
 fn no_round_leaves_a_committed_part_open() {
     on_seeds(async |mut sites| {
-        sites.home.options.opening = Some(SECOND / 8);
+        sites.home.options.opens_among = 1;
         let _relay = sites.home.start_relay("r").await;
         assert_no_round_tears(&sites, |_| sites.home.process(Via::Relay), SECOND / 50).await;
     });
