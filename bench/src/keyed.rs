@@ -89,9 +89,18 @@ impl Keys {
         writes
     }
 
+    /// A key to look up. Half of them are hot, so that many have a change that is not resolved yet.
+    pub fn pick_to_read(&self, chance: &mut StdRng) -> u64 {
+        self.pick_with(0.5, chance)
+    }
+
     fn pick(&self, chance: &mut StdRng) -> u64 {
+        self.pick_with(self.changes.hot_share, chance)
+    }
+
+    fn pick_with(&self, hot_share: f64, chance: &mut StdRng) -> u64 {
         let Range { start, end } = self.numbers;
-        match chance.random_bool(self.changes.hot_share) {
+        match chance.random_bool(hot_share) {
             true => start + self.hot.pick(chance) as u64 * STRIDE % (end - start),
             false => chance.random_range(start..end),
         }

@@ -131,9 +131,20 @@ pub enum Sought {
     Snapshot,
     /// Every row of the latest.
     Scan,
+    /// How many rows the latest has, the sum of one of its columns, and the row of one key.
+    Count,
+    Column,
+    Key,
     Pinned,
     /// As of the end of this tick of the history.
     Old(u64),
+}
+
+impl Sought {
+    /// Whether it is answered, and not only planned.
+    pub fn is_query(self) -> bool {
+        matches!(self, Self::Scan | Self::Count | Self::Column | Self::Key)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,6 +180,12 @@ pub struct Seen {
     pub unresolved_keys: Option<Digest>,
     /// Of the rows themselves, if it read them.
     pub digest: Option<Digest>,
+    /// The sum of that column, if it read it.
+    pub grams: Option<i64>,
+    /// In place of `rows`: the key that it looked up, and the tag of each row, unless that was garbled.
+    pub key: Option<(u64, Vec<Option<Tag>>)>,
+    /// What a query got from the bucket.
+    pub bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,5 +1,5 @@
 //! Readers. A read opens a table by name and plans a scan of all of it: its files, its dead rows,
-//! and the keys of its unresolved changes.
+//! and the ids or else the keys of the rows that its unresolved changes supersede.
 
 use std::collections::BTreeSet;
 use std::ops::Add;
@@ -8,7 +8,6 @@ use std::sync::Arc;
 use anyhow::Result;
 use futures::future::try_join_all;
 use ledgerline::{Lake, TableView};
-use ledgerline_format::Filter;
 use rand::Rng;
 use rand::rngs::StdRng;
 
@@ -87,8 +86,8 @@ async fn read(
     let planned = async {
         let views = open(process, lake, sought, tables).await?;
         opened = plan.now();
-        let all = Filter::ALL;
-        let plans = try_join_all(views.iter().map(|view| view.plan(&all))).await?;
+        let plans = views.iter().map(|view| async { view.scan(None, None)?.plan().await });
+        let plans = try_join_all(Vec::from_iter(plans)).await?;
         let seen = tables.iter().zip(views).zip(plans).map(|((table, view), plan)| {
             let rows = plan.files.iter().map(|live| live.file.rows).sum::<u64>() - plan.dead.len();
             let superseded = plan.superseded.as_deref();
@@ -99,7 +98,7 @@ async fn read(
                 rows,
                 unresolved_from: superseded.map(|it| it.first_version()),
                 unresolved_keys: keys.map(|keys| keys.fold(Digest::default(), Add::add)),
-                digest: None,
+                ..Seen::default()
             }
         });
         Ok(seen.collect())
@@ -117,9 +116,12 @@ async fn open(
 ) -> ledgerline::Result<Vec<TableView>> {
     let names: Vec<_> = tables.iter().copied().map(table_name).collect();
     let snapshot = match sought {
-        Sought::Latest | Sought::Snapshot | Sought::Scan => {
-            lake.snapshot(Some(&names), None).await?
-        }
+        Sought::Latest
+        | Sought::Snapshot
+        | Sought::Scan
+        | Sought::Count
+        | Sought::Column
+        | Sought::Key => lake.snapshot(Some(&names), None).await?,
         Sought::Old(tick) => {
             let late_in_tick = process.past.span(tick) + process.past.tick.mul_f64(0.9);
             lake.snapshot(Some(&names), Some(process.plan.dawn + late_in_tick)).await?

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::scanner::SCANNERS;
 use crate::plan::Plan;
 use crate::schedule::{chance, poisson};
 use crate::workload::{Blow, Victim};
@@ -89,7 +90,7 @@ pub fn cast(Plan { workload, seed, .. }: &Plan) -> Vec<Part> {
         (Role::Writers, workload.processes.min(workload.streams.writers)),
         (Role::Analysts, workload.analysts.processes.min(workload.analysts.people)),
         (Role::Subscribers, workload.subscribers.processes.max(1).min(workload.subscribers.count)),
-        (Role::Scanner, workload.changes_by_key().into()),
+        (Role::Scanner, if workload.changes_by_key() { SCANNERS.len() } else { 0 }),
         (Role::Merges, BATCH_PROCESSES.min(workload.merges.jobs)),
         (Role::Statements, workload.statements.keys().next().is_some().into()),
         (Role::Upkeep, BATCH_PROCESSES.min(upkeep.compactors).max(upkeep.maintainers).max(1)),

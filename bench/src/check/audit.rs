@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use super::lookups::Writes;
 use super::replay::Replayed;
 use super::unresolved::Span;
 use crate::past::{PINNED_TICK, Past, TICKS};
@@ -21,6 +22,8 @@ pub struct Found {
     pub replayed: Option<Replayed>,
     /// The keys that each of its plans should have carried.
     pub unresolved: BTreeMap<Span, Digest>,
+    /// The writes of the keys that were looked up.
+    pub looked_up: Writes,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -45,6 +48,9 @@ struct Model<'a> {
     rows: Vec<u64>,
     /// Their digests, if the table is changed by key.
     digests: Vec<Digest>,
+    /// The same of the sums of their column `grams`.
+    grams: Vec<i64>,
+    looked_up: Writes,
     /// How many rows each version after `base` took away by key.
     superseded: Vec<u64>,
     unresolved: BTreeMap<Span, Digest>,
@@ -128,6 +134,7 @@ impl<'a> Audit<'a> {
         let mut rows = self.past.rows(base);
         let mut model = Model { base, rows: vec![rows], ..Model::default() };
         model.unresolved.clone_from(&found.unresolved);
+        model.looked_up.clone_from(&found.looked_up);
         let mut blocks = HashMap::new();
         let commits = history(self.past, self.records, table, found);
         for ((version, tag), due) in commits.into_iter().zip(base + 1..) {
@@ -168,6 +175,11 @@ impl<'a> Audit<'a> {
             Some(*sum)
         });
         model.digests = [Digest::default()].into_iter().chain(sums).collect();
+        let grams = [0].iter().chain(&replayed.grams).scan(0, |sum, step| {
+            *sum += step;
+            Some(*sum)
+        });
+        model.grams = grams.collect();
         model.rows = model.digests.iter().map(|digest| digest.rows).collect();
         model.superseded.clone_from(&replayed.superseded);
         self.verdict.rows += model.rows.last().unwrap_or(&0);
@@ -244,12 +256,24 @@ impl<'a> Audit<'a> {
             Err(_) => return,
         };
         self.verdict.reads += 1;
-        for &Seen { table, version, rows, unresolved_from, unresolved_keys, digest } in seen {
+        for &Seen {
+            table,
+            version,
+            rows,
+            unresolved_from,
+            unresolved_keys,
+            digest,
+            grams,
+            ref key,
+            ..
+        } in seen
+        {
             let model = &self.tables[table];
             let earlier = model.acknowledged.partition_point(|(at, _)| *at < read.began - skew);
             let newest = model.acknowledged[..earlier].last().map_or(model.base, |(_, v)| *v);
             let is_right = match read.sought {
                 Sought::Latest | Sought::Snapshot | Sought::Scan => version >= newest,
+                Sought::Count | Sought::Column | Sought::Key => version >= newest,
                 Sought::Pinned => version == self.past.version(table, PINNED_TICK + 1),
                 Sought::Old(tick) => version == self.past.version(table, tick + 1),
             };
@@ -264,17 +288,28 @@ impl<'a> Audit<'a> {
             let since = version.checked_sub(model.base);
             let due_digest = since.and_then(|since| model.digests.get(since as usize)).copied();
             let due_keys = unresolved_from.and_then(|it| model.unresolved.get(&(it, version)));
+            let due_grams = since.and_then(|since| model.grams.get(since as usize)).copied();
+            let is_its_row = |(number, tags): &(u64, Vec<_>)| {
+                tags.iter().copied().eq(model.looked_up.tag_at(*number, version).map(Some))
+            };
+            let has_wrong_row = key.as_ref().is_some_and(|key| !is_its_row(key));
             if unresolved_keys.as_ref() != due_keys {
                 self.wrong(format!("a plan of version {version} of t{table} had the wrong keys"));
             }
             if digest.is_some() && digest != due_digest {
                 self.wrong(format!("a scan of version {version} of t{table} gave the wrong rows"));
             }
+            if grams.is_some() && grams != due_grams {
+                self.wrong(format!("a column of version {version} of t{table} had the wrong sum"));
+            }
+            if has_wrong_row {
+                self.wrong(format!("a lookup in version {version} of t{table} gave {key:?}"));
+            }
             if !is_right {
                 let (sought, at) = (read.sought, read.began);
                 self.wrong(format!("at {at:.3} s, {sought:?} of t{table} was version {version}"));
             }
-            if due != Some(rows) {
+            if key.is_none() && due != Some(rows) {
                 self.wrong(format!("version {version} of t{table} had {rows} rows, not {due:?}"));
             }
         }

@@ -104,7 +104,7 @@ fn an_expired_version_is_as_the_observer_saw_it() {
 #[test]
 fn each_wrong_answer_is_named() {
     type Damage = fn(&mut Run);
-    let cases: [(&str, Damage); 17] = [
+    let cases: [(&str, Damage); 19] = [
         ("was saved as [9]", |run| run.ended(1).outcome = Outcome::Saved(vec![9])),
         ("was saved as [4], but is at [None]", |run| run.found[0].commits.truncate(3)),
         ("commit 1 twice", |run| run.found[0].commits.push((5, Some(1)))),
@@ -121,10 +121,12 @@ fn each_wrong_answer_is_named() {
         ("Snapshot of t0 was version 2", |run| run.records.reads[0].began = 3.5),
         ("had 19 rows", |run| run.seen()[0].rows = 19),
         ("had 21 rows", |run| {
-            run.seen()[0] = Seen { rows: 21, unresolved_from: Some(1), ..run.seen()[0] }
+            run.seen()[0] = Seen { rows: 21, unresolved_from: Some(1), ..run.seen()[0].clone() }
         }),
         ("had the wrong keys", |run| run.seen()[0].unresolved_keys = Some(Digest::of(0, 1))),
         ("gave the wrong rows", |run| run.seen()[0].digest = Some(Digest::of(0, 20))),
+        ("had the wrong sum", |run| run.seen()[0].grams = Some(0)),
+        ("a lookup in version", |run| run.seen()[0].key = Some((7, vec![Some(1)]))),
         ("has half of 2", |run| {
             run.seen()[1] = Seen { table: 1, version: 0, rows: 0, ..Seen::default() }
         }),

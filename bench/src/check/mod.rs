@@ -1,6 +1,7 @@
 //! Reads the lake afresh after a run, and holds it against the records.
 
 mod audit;
+mod lookups;
 mod replay;
 mod subscribers;
 mod unresolved;
@@ -35,6 +36,8 @@ pub async fn check(plan: &Plan, records: &Records, skew: f64) -> Result<Verdict>
         let mut found = read_log(&view, 0).await?;
         let commits = writes(&past, records, 0, &found);
         let seen = records.reads.iter().flat_map(|read| read.seen.iter().flatten());
+        let numbers = seen.clone().filter_map(|seen| Some(seen.key.as_ref()?.0)).collect();
+        found.looked_up = lookups::Writes::of(&numbers, &keys, &commits);
         let spans = seen.filter_map(|seen| Some((seen.unresolved_from?, seen.version))).collect();
         found.unresolved = unresolved::digests(&keys, &commits, &spans);
         let replay = Replay::new(&keys, commits);

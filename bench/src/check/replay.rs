@@ -10,7 +10,7 @@ use anyhow::Result;
 use arrow::array::RecordBatch;
 
 use crate::keyed::{self, Keys, Row, Write};
-use crate::rows::{Digest, Lot, Tag};
+use crate::rows::{Digest, Lot, Tag, grams};
 
 /// In place of a commit's index: the key must have no row.
 const ABSENT: u32 = u32::MAX;
@@ -22,6 +22,8 @@ const SEEN: u32 = u32::MAX - 1;
 pub struct Replayed {
     /// What each commit added to the digest of the table's rows.
     pub steps: Vec<Digest>,
+    /// What each added to the sum of the column `grams`.
+    pub grams: Vec<i64>,
     /// How many rows each commit took away without looking for them.
     pub superseded: Vec<u64>,
     /// For each way of being wrong: how many rows are, and the first of them.
@@ -51,8 +53,12 @@ pub struct Replay<'a> {
 impl<'a> Replay<'a> {
     pub fn new(keys: &'a Keys, commits: Vec<Option<(Tag, Lot)>>) -> Self {
         let steps = vec![Digest::default(); commits.len()];
-        let replayed =
-            Replayed { steps, superseded: vec![0; commits.len()], ..Replayed::default() };
+        let replayed = Replayed {
+            steps,
+            grams: vec![0; commits.len()],
+            superseded: vec![0; commits.len()],
+            ..Replayed::default()
+        };
         Self { keys, commits, slice: 0..0, writers: Vec::new(), replayed }
     }
 
@@ -72,11 +78,13 @@ impl<'a> Replay<'a> {
                 let writer = &mut self.writers[(number - self.slice.start) as usize];
                 if let Some(old) = tag_at(&self.commits, *writer) {
                     *step = *step - Digest::of_row(number, old);
+                    self.replayed.grams[index] -= grams(number, old);
                     self.replayed.superseded[index] += u64::from(lot.key_seed.is_some());
                 }
                 *writer = ABSENT;
                 if write == Write::Upsert {
                     (*writer, *step) = (index as u32, *step + Digest::of_row(number, *tag));
+                    self.replayed.grams[index] += grams(number, *tag);
                 }
             }
         }

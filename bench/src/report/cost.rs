@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::guards::{Figures, mean};
 use crate::meter::{Bill, Requests};
-use crate::record::{Records, Sought};
+use crate::record::Records;
 use crate::workload::Workload;
 
 /// The processes whose requests are not the price of committing, by how their names begin.
@@ -57,7 +57,7 @@ impl Figures {
         let requests = bills.map(|bill| (bill.writes + bill.reads) as f64);
         self.set("herd.requests_mean", mean(requests.clone()));
         self.set("herd.requests_max", requests.reduce(f64::max));
-        let reads = records.reads.iter().filter(|read| read.sought != Sought::Scan).count();
+        let reads = records.reads.iter().filter(|read| !read.sought.is_query()).count();
         let gets = metadata.spent(&ONLOOKERS[..2]).reads;
         self.set("read.requests_mean", (reads > 0).then_some(gets as f64 / reads as f64));
         let (own, relayed) = (all.spent(&ONLOOKERS[..2]), all.spent_for_readers());

@@ -24,7 +24,7 @@ impl Figures {
         self.0.extend(value.map(|value| (name.into(), value)));
     }
 
-    fn raise(&mut self, name: String, value: f64) {
+    pub(super) fn raise(&mut self, name: String, value: f64) {
         self.set(name.clone(), self.0.get(&name).map_or(value, |old| old.max(value)));
     }
 

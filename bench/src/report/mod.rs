@@ -2,6 +2,7 @@
 
 mod cost;
 mod guards;
+mod queries;
 mod surges;
 pub mod waits;
 
@@ -41,6 +42,7 @@ impl<'a> Report<'a> {
         }
         let tabled = figures.clone();
         figures.add_guards(&plan.workload, records, verdict);
+        figures.add_queries(records);
         let guards = figures.0.keys().filter(|name| !tabled.0.contains_key(*name));
         Self { plan, records, verdict, classes, guards: guards.cloned().collect(), figures }
     }

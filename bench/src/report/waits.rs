@@ -82,7 +82,10 @@ pub fn by_class(records: &Records, start_s: f64) -> Vec<(&'static str, Waits)> {
         Waits::of_seconds(reads.map(read_wait))
     };
     let scans = |when: fn(&&Read) -> bool| {
-        let scans = records.reads.iter().filter(|read| read.sought == Sought::Scan);
+        let scans = records
+            .reads
+            .iter()
+            .filter(|it| it.sought == Sought::Scan && it.warmth == Warmth::Warm);
         Waits::of_seconds(scans.filter(when).map(read_wait))
     };
     let (warm, first) = (|a: &&Attempt| !a.began.is_first, |a: &&Attempt| a.began.is_first);
@@ -112,7 +115,7 @@ pub fn by_class(records: &Records, start_s: f64) -> Vec<(&'static str, Waits)> {
         ("read.snapshot", reads(Warmth::Warm, |sought| sought == Sought::Snapshot)),
         ("read.pinned", reads(Warmth::Warm, |sought| sought == Sought::Pinned)),
         ("read.old", reads(Warmth::Warm, |sought| matches!(sought, Sought::Old(_)))),
-        ("read.first", reads(Warmth::First, |_| true)),
+        ("read.first", reads(Warmth::First, |sought| !sought.is_query())),
         ("read.new_process", reads(Warmth::NewProcess, |_| true)),
         ("subscriber", deliveries(records, |_| true)),
         ("subscriber.other_tables", deliveries(records, |table| table > 0)),
