@@ -117,7 +117,7 @@ impl<'a> Report<'a> {
             others.into_iter().filter_map(|name| Some((name.split_once('.')?, value(name))));
         for (group, members) in &parts.chunk_by(|((group, _), _)| *group) {
             let members = members.map(|((_, name), value)| format!("{name} {value}")).join(", ");
-            writeln!(f, "{group:<12}{members}")?;
+            writeln!(f, "{group:<11} {members}")?;
         }
         for (label, names) in [("missed", self.misses()), ("unmeasured", self.unmeasured())] {
             if !names.is_empty() {

@@ -241,7 +241,12 @@ impl<'a, 'f> Check<'a, 'f> {
         {
             let manifest = self.log.base(Some(newest)).await?.manifest.clone();
             let (live, dead, unresolved) = self.contents(&manifest).await?;
-            if live != self.live || dead != self.dead || unresolved != self.unresolved {
+            let is_counted = manifest.dead_count.is_none_or(|count| count == dead.len());
+            if live != self.live
+                || dead != self.dead
+                || unresolved != self.unresolved
+                || !is_counted
+            {
                 return Err(self.disagrees(newest));
             }
         }
@@ -284,6 +289,7 @@ impl<'a, 'f> Check<'a, 'f> {
             Reference::Set(ChangeSet::Killed(set)) => {
                 self.dead |= fetch(objects, table, set).await?
             }
+            Reference::Set(ChangeSet::Dated(set)) => _ = fetch(objects, table, set).await?,
             Reference::Set(ChangeSet::Claimed(set)) => _ = fetch(objects, table, set).await?,
             Reference::Set(ChangeSet::Changed(set)) => _ = fetch(objects, table, set).await?,
             Reference::Set(ChangeSet::Imported(set)) => _ = fetch(objects, table, set).await?,

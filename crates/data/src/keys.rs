@@ -13,7 +13,8 @@ use arrow::compute::filter_record_batch;
 use arrow::util::display::array_value_to_string;
 use itertools::Itertools;
 use ledgerline_format::{
-    Bounds, ColumnId, Field, Filter, LiveFile, Result, RowId, Transform, Unresolved, Value, Version,
+    Bounds, ColumnId, Field, Filter, IdSet, LiveFile, Result, RowId, Transform, Unresolved, Value,
+    Version,
 };
 use siphasher::sip128::{Hasher128, SipHasher13};
 
@@ -350,13 +351,17 @@ impl Bloom {
 }
 
 /// The rows that unresolved changes by key have taken away.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Superseded {
     keys: Arc<Keys>,
     /// For each key, the id below which its rows are gone.
-    below: Vec<RowId>,
+    below: Arc<Vec<RowId>>,
     highest: RowId,
     first: Version,
+    /// Present if it knows only of these keys.
+    only: Option<Arc<Keys>>,
+    /// The files whose superseded rows a reader knows by id.
+    settled: IdSet,
 }
 
 impl Superseded {
@@ -367,7 +372,19 @@ impl Superseded {
         let filter = Filter::within(&Bounds::at_most(MOST_RANGES, &bounds));
         let highest = changes.iter().map(|change| change.below).max().unwrap_or_default();
         let first = changes.first().map_or(0, |change| change.version);
-        Self { keys: Arc::new(Keys::new(hashes, filter)), below, highest, first }
+        let (keys, below) = (Arc::new(Keys::new(hashes, filter)), Arc::new(below));
+        Self { keys, below, highest, first, only: None, settled: IdSet::new() }
+    }
+
+    /// Those of some changes of which only the keys among `hashes` are given. It cannot tell whether
+    /// a row with any other key is gone, so a reader leaves those out too.
+    pub fn among(changes: &[Unresolved], hashes: Vec<u128>) -> Self {
+        Self { only: Some(Arc::new(Keys::new(hashes, Filter::ALL))), ..Self::new(changes) }
+    }
+
+    /// Those that lie outside some files.
+    pub fn outside(&self, files: IdSet) -> Self {
+        Self { settled: files | &self.settled, ..self.clone() }
     }
 
     /// The version of the first of those changes.
@@ -392,7 +409,9 @@ impl Superseded {
 
     /// Whether a file may hold any of them.
     pub fn may_be_in(&self, live: &LiveFile) -> bool {
-        live.first_row < self.highest && self.keys.filter.may_match(&live.file.bounds)
+        live.first_row < self.highest
+            && !self.settled.contains(live.id)
+            && self.keys.filter.may_match(&live.file.bounds)
     }
 
     /// Which of some rows are not among them.
@@ -404,7 +423,9 @@ impl Superseded {
     ) -> Result<BooleanBuffer> {
         let (hashes, bloom) = (key_hashes(shape, keys)?, self.keys.bloom());
         Ok(BooleanBuffer::collect_bool(hashes.len(), |row| {
-            !(bloom.may_hold(hashes[row]) && self.holds(hashes[row], ids[row].cast_unsigned()))
+            self.only.as_ref().is_none_or(|only| only.position(hashes[row]).is_some())
+                && !(bloom.may_hold(hashes[row])
+                    && self.holds(hashes[row], ids[row].cast_unsigned()))
         }))
     }
 }

@@ -3,6 +3,7 @@
 //! Such a change *supersedes* the rows of its keys whose ids are below the table's next row id at
 //! its commit. Readers leave those rows out until a later commit *resolves* it, by marking them dead.
 
+use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -28,6 +29,50 @@ impl KeyHashes {
     pub fn claims(&self) -> &KeySet {
         let claims = || Arc::new(self.hashes.iter().copied().map(KeySet::claim).collect());
         self.claims.get_or_init(claims)
+    }
+}
+
+/// The hashes that a reader of unresolved changes cares about.
+#[derive(Clone, Debug)]
+pub enum Among<'a> {
+    /// These, which ascend.
+    Keys(&'a [u128]),
+    /// All in a range.
+    Range(RangeInclusive<u128>),
+}
+
+impl Among<'static> {
+    /// So many equal ranges, which together have every hash.
+    pub fn slices(count: u64) -> impl Iterator<Item = Self> {
+        let count = u128::from(count);
+        let start = move |slice| u128::MAX / count * slice;
+        let end = move |slice| if slice + 1 == count { u128::MAX } else { start(slice + 1) - 1 };
+        (0..count).map(move |slice| Self::Range(start(slice)..=end(slice)))
+    }
+}
+
+impl Among<'_> {
+    /// The lowest that is no lower than this.
+    pub fn first_from(&self, low: u128) -> Option<u128> {
+        match self {
+            Self::Keys(keys) => keys.get(keys.partition_point(|key| *key < low)).copied(),
+            Self::Range(range) => Some(low.max(*range.start())).filter(|it| it <= range.end()),
+        }
+    }
+
+    /// Those of a change's keys that are among them.
+    pub fn select(&self, all: &KeyHashes) -> KeyHashes {
+        let all = all.as_slice();
+        match self {
+            Self::Keys(keys) => {
+                let (few, many) = if keys.len() < all.len() { (*keys, all) } else { (all, *keys) };
+                few.iter().copied().filter(|key| many.binary_search(key).is_ok()).collect()
+            }
+            Self::Range(range) => {
+                let rest = all[all.partition_point(|key| key < range.start())..].iter();
+                rest.copied().take_while(|key| key <= range.end()).collect()
+            }
+        }
     }
 }
 

@@ -14,8 +14,8 @@ use crate::layout::{self, Area};
 use crate::note::{Author, Note};
 use crate::{
     Attached, Bounds, ByKey, Definition, FileId, FileName, Filter, Guard, IdSet, KeySet, LeftOut,
-    List, Offsets, Position, Premise, RequestId, RowId, SetEdit, Table, TableId, Time, Version,
-    Within,
+    List, Offsets, Position, Premise, RequestId, RowId, SetEdit, SupersededAt, Table, TableId,
+    Time, Version, Within,
 };
 
 /// Where a data file lies.
@@ -237,6 +237,9 @@ pub struct Change {
     /// For [`Operation::Resolve`]: `kill` has all that changes by key up to this version superseded.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub resolves: Option<Version>,
+    /// In a resolve, if its log requires [`crate::feature::DATED_RESOLVES`]: when each of those was.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub superseded_at: Option<Attached<SupersededAt>>,
     /// Together these cover every row that it takes away, by `kill`, by `remove` or by key.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub taken: Vec<Bounds>,
@@ -397,6 +400,7 @@ impl Change {
                 || !matches!(self.operation, Operation::Create | Operation::Undrop))
             && (self.inserts.is_none() || self.only_adds_claimed_rows())
             && self.resolves.is_some() == (self.operation == Operation::Resolve)
+            && (self.superseded_at.is_none() || self.resolves.is_some() && self.kill.is_some())
             && (self.resolves.is_none() || self.add.is_empty() && self.remove.is_empty())
             && (self.by_key.is_none() || !self.needs_basis() && !self.operation.keeps_rows())
             && (self.left_out.is_none() || self.by_key.is_some())

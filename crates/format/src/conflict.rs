@@ -185,7 +185,7 @@ pub(crate) fn footprint(change: &Change) -> Option<Change> {
         footprint.add.clear();
     }
     if is_resolve(change) {
-        footprint.kill = None;
+        (footprint.kill, footprint.superseded_at) = (None, None);
     }
     if !change.remove.is_empty() {
         footprint.retire = None;

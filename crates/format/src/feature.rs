@@ -18,12 +18,16 @@ pub const UNDROP: &str = "undrop";
 /// A reader feature of a table's log: writes go ahead of parts that are open until they are closed (R21).
 pub const PASSING_WRITES: &str = "passing-writes";
 
+/// A writer feature that a table's log may require: resolves say when their rows were superseded.
+pub const DATED_RESOLVES: &str = "dated-resolves";
+
 /// The features that this release knows. Tables of the first format list those from [`UNDROP`] on,
 /// which in the second format every table has.
 const KNOWN: &[&str] = &[
     UUID,
     ADOPTED_FILES,
     PASSING_WRITES,
+    DATED_RESOLVES,
     UNDROP,
     "offsets",
     "carried-files",

@@ -48,6 +48,7 @@ mod redo;
 mod references;
 mod request;
 mod reservation;
+mod resolve;
 mod sets;
 mod site;
 mod state;
@@ -62,7 +63,7 @@ mod write_set;
 
 pub use admit::{Admission, CLOCK_LEAD, ORDER_LEAD, admit, check_write};
 pub use bounds::{Bounds, ColumnBounds, Filter, Value};
-pub use by_key::{ByKey, KeyHashes, Unresolved, UnresolvedPiece, backlog_weight};
+pub use by_key::{Among, ByKey, KeyHashes, Unresolved, UnresolvedPiece, backlog_weight};
 pub use carry::{Content, PACK_LEAD, Place, Within, by_request};
 pub use catalog::{
     Catalog, GENERATION, NamedPin, NamespaceEdit, Naming, Proposal, Ruling, Verdict,
@@ -100,6 +101,7 @@ pub use redo::{Cause, Effects, Missed, NotRedone, Reach};
 pub use references::{ChangeSet, Reference, Referrer};
 pub use request::{Answer, Basis, Question, Request, Ticket, Undecided, Write};
 pub use reservation::{LEASE, Reservation, Reservations, Throttle};
+pub use resolve::{Hindsight, Lag, SupersededAt};
 pub use sets::{Attached, IdSet, KEYS_PER_OBJECT, KeySet, Set};
 pub use site::Site;
 pub use state::{Entry, OUTCOME_MEMORY, Outcome, State};

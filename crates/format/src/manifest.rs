@@ -19,6 +19,9 @@ pub struct Manifest {
     pub removed: Layers,
     /// The dead rows.
     pub dead: Layers,
+    /// How many they are, if they have layers. Earlier releases did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dead_count: Option<u64>,
     /// The [hash](crate::Location::import_hash) of every file ever imported, live or not.
     #[serde(default, skip_serializing_if = "Layers::is_empty")]
     pub imported: Layers,

@@ -6,7 +6,7 @@
 
 use crate::{
     Attached, Change, Checkpoint, DataFile, FileName, IdSet, KeyHashes, KeySet, Manifest, Pin,
-    Root, SetEdit,
+    Root, SetEdit, SupersededAt,
 };
 
 /// A part of a log that names objects.
@@ -40,6 +40,8 @@ pub enum Reference<'a> {
 pub enum ChangeSet<'a> {
     /// The rows that it kills.
     Killed(&'a Attached<IdSet>),
+    /// When each of those was superseded.
+    Dated(&'a Attached<SupersededAt>),
     /// The dead rows that it forgets.
     Retired(&'a Attached<IdSet>),
     /// The keys that it claims.
@@ -55,6 +57,7 @@ impl<'a> ChangeSet<'a> {
     pub fn files(self) -> impl Iterator<Item = FileName> + use<'a> {
         let files = match self {
             Self::Killed(set) | Self::Retired(set) => set.files(),
+            Self::Dated(set) => set.files(),
             Self::Claimed(set) => set.files(),
             Self::Changed(set) => set.files(),
             Self::Imported(set) => set.files(),
@@ -96,8 +99,17 @@ impl<'a> Referrer<'a> {
 impl Manifest {
     /// The names of its pieces. No piece names another.
     pub fn pieces(&self) -> impl Iterator<Item = FileName> {
-        let Self { runs, removed, dead, imported, unresolved, partition_by: _, loose: _, last: _ } =
-            self;
+        let Self {
+            runs,
+            removed,
+            dead,
+            imported,
+            unresolved,
+            partition_by: _,
+            loose: _,
+            dead_count: _,
+            last: _,
+        } = self;
         let layers = [removed, dead, imported].into_iter().flat_map(|it| &it.layers);
         let runs = runs.iter().map(|run| run.piece);
         let unresolved = unresolved.iter().map(|listed| listed.piece);
@@ -114,6 +126,7 @@ impl Change {
     fn sets(&self) -> impl Iterator<Item = ChangeSet<'_>> {
         let Self {
             kill,
+            superseded_at,
             retire,
             keys,
             by_key,
@@ -155,6 +168,7 @@ impl Change {
         let sets = [
             retire.as_ref().map(ChangeSet::Retired),
             kill.as_ref().map(ChangeSet::Killed),
+            superseded_at.as_ref().map(ChangeSet::Dated),
             keys.as_ref().map(ChangeSet::Claimed),
             by_key.as_ref().map(|it| ChangeSet::Changed(&it.keys)),
             imported.as_ref().map(ChangeSet::Imported),

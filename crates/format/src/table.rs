@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::subscriber::Subscriber;
 use crate::{
-    Change, ColumnId, Commit, Definition, FileId, FileName, Lock, Mark, Operation, Pin, Position,
-    RequestId, Reservations, RowId, SavedOffsets, Swept, TableId, Time, Version, pairs,
+    Change, ColumnId, Commit, Definition, FileId, FileName, Lag, Lock, Mark, Operation, Pin,
+    Position, RequestId, Reservations, RowId, SavedOffsets, Swept, TableId, Time, Version, pairs,
 };
 
 /// What a table remembers of a named writer.
@@ -68,6 +68,9 @@ pub struct Table {
     /// The last commit that resolved changes by key, which a restore does too.
     #[serde(default)]
     pub last_resolve: Version,
+    /// Present while a change by key is unresolved. An older release's checkpoint drops it, so it is only advice.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lag: Option<Lag>,
     /// The commits that are restores, from [`Swept::oldest`] on.
     pub restores: OrdSet<Version>,
     /// In a table with a key: fields that are known never to have held a value. To forget one is safe.
@@ -218,6 +221,7 @@ impl Table {
         if change.changes_rows() {
             self.last_row_change = version;
         }
+        self.lag = Lag::after(self.lag, change, self.mark);
         if matches!(change.operation, Operation::Resolve | Operation::Restore(_)) {
             self.last_resolve = version;
         }

@@ -52,6 +52,11 @@ pub struct Required {
 }
 
 impl Required {
+    /// Whether writers must know this feature.
+    pub fn has(&self, feature: &str) -> bool {
+        self.writer_features.contains(feature) || self.reader_features.contains(feature)
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         *self == Self::default()
     }

@@ -75,15 +75,14 @@ impl RowMap {
         }
     }
 
-    /// Takes out the rows of some keys, each of which comes with the id that its rows must be below.
-    pub fn take(&self, keys: &[(u128, RowId)]) -> Vec<(u128, RowId)> {
+    /// Takes out the rows of some keys whose ids are below this.
+    pub fn take(&self, keys: &[u128], below: RowId) -> Vec<RowId> {
         let mut taken = Vec::with_capacity(keys.len());
-        for keys in keys.chunk_by(|a, b| Self::shard_of(a.0) == Self::shard_of(b.0)) {
-            let mut shard = self.shards[Self::shard_of(keys[0].0)].lock();
-            for &(hash, below) in keys {
+        for keys in keys.chunk_by(|a, b| Self::shard_of(*a) == Self::shard_of(*b)) {
+            let mut shard = self.shards[Self::shard_of(keys[0])].lock();
+            for &hash in keys {
                 let is_gone = |it: &mut Entry| it.hash == halves(hash) && it.row < below;
-                let gone = shard[self.bucket_of(hash)].extract_if(.., is_gone);
-                taken.extend(gone.map(|entry| (hash, entry.row)));
+                taken.extend(shard[self.bucket_of(hash)].extract_if(.., is_gone).map(|it| it.row));
             }
         }
         taken
@@ -119,14 +118,14 @@ mod tests {
         #[test]
         fn it_gives_up_what_a_list_would(
             hashes in prop::collection::vec(hash(), 0..400),
-            keys in prop::collection::btree_map(hash(), 0..400_u64, 0..60),
+            (keys, below) in (prop::collection::btree_set(hash(), 0..60), 0..400_u64),
             expected_rows in 0..10_000_u64,
         ) {
             let (map, mut rows) = (RowMap::new(expected_rows), Vec::from_iter(hashes.into_iter().zip(0..)));
             map.insert(rows.clone());
-            let is_gone = |(hash, id): &mut (u128, u64)| keys.get(hash).is_some_and(|below| *id < *below);
-            let mut gone = Vec::from_iter(rows.extract_if(.., is_gone));
-            let mut taken = map.take(&Vec::from_iter(keys));
+            let is_gone = |(hash, id): &mut (u128, u64)| keys.contains(hash) && *id < below;
+            let mut gone = Vec::from_iter(rows.extract_if(.., is_gone).map(|(_, id)| id));
+            let mut taken = map.take(&Vec::from_iter(keys), below);
             gone.sort_unstable();
             taken.sort_unstable();
             prop_assert_eq!(taken, gone);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledgerline_data::{
     FileBatches, Positions, Predicate, ROW_ID_COLUMN, Reader, compute, key_hashes, row_ids,
@@ -10,6 +11,8 @@ use ledgerline_data::{
 use ledgerline_format::{FileId, Filter, IdSet, Location, Totals, Unresolved};
 use ledgerline_keys::{Entry, Found, Index, KeySource, Live, Reuse};
 
+use crate::by_key::Named;
+use crate::view::LIGHT_PLAN_BYTES;
 use crate::{LiveFile, Plan, Result, Table, TableView, Target};
 
 /// A build takes only its share of the machine, as others may be running.
@@ -46,18 +49,29 @@ impl TableView {
         self.key_index().is_some()
     }
 
+    /// Whether it is worth [narrowing](Self::narrowed) to the keys that a read names.
+    pub fn gains_by_narrowing(&self) -> bool {
+        self.may_have_index() || self.backlog_bytes() > LIGHT_PLAN_BYTES
+    }
+
     /// Its table's index, if it may have one. Makes no request.
     fn key_index(&self) -> Option<Arc<Index>> {
-        let (indexes, manifest) = (self.table().lake.indexes(), &self.view.base.manifest);
+        let indexes = self.table().lake.indexes();
         let is_large = || {
-            let added = self.view.tail.iter().flat_map(|commit| &commit.change.add);
-            let added = added.map(|file| Totals { files: 1, bytes: file.bytes, rows: file.rows });
-            let listed = manifest.runs.iter().map(|run| run.live);
-            let all = listed.chain(manifest.loose.iter().map(Totals::from)).chain(added);
-            let at_most = all.fold(Totals::default(), |sum, more| sum + more);
-            indexes.is_worthwhile(at_most.files, at_most.rows)
+            let Totals { files, rows, .. } = self.stored();
+            indexes.is_worthwhile(files, rows)
         };
         (self.definition().has_key_index() && is_large()).then(|| indexes.of(self.table().id))
+    }
+
+    /// At most how much its files hold. Makes no request.
+    pub(crate) fn stored(&self) -> Totals {
+        let manifest = &self.view.base.manifest;
+        let added = self.view.tail.iter().flat_map(|commit| &commit.change.add);
+        let added = added.map(|file| Totals { files: 1, bytes: file.bytes, rows: file.rows });
+        let listed = manifest.runs.iter().map(|run| run.live);
+        let all = listed.chain(manifest.loose.iter().map(Totals::from)).chain(added);
+        all.fold(Totals::default(), |sum, more| sum + more)
     }
 
     async fn live(&self) -> Result<Live> {
@@ -127,22 +141,32 @@ impl TableView {
     }
 
     /// A view that is good only for reading the rows of some keys: it passes over the files and
-    /// pages where the key index says that they are not. Other rows may still come.
+    /// pages where the key index says that they are not, and minds no other unresolved key. Other
+    /// live rows may still come.
     ///
     /// `hashes` must ascend. Only the files that may meet `filter` are looked up.
-    pub async fn narrowed(&self, hashes: &[u128], filter: &Filter) -> Result<Self> {
+    pub fn narrowed<'a>(
+        &'a self,
+        hashes: &'a [u128],
+        filter: &'a Filter,
+    ) -> BoxFuture<'a, Result<Self>> {
+        Box::pin(self.narrow(hashes, filter))
+    }
+
+    async fn narrow(&self, hashes: &[u128], filter: &Filter) -> Result<Self> {
         let mut view = self.clone();
-        let Some(index) = self.key_index().filter(|_| self.positions.is_empty()) else {
+        if self.among.is_some() || !self.gains_by_narrowing() {
             return Ok(view);
-        };
+        }
+        view.among = Some(Arc::new(Named::new(hashes)));
+        let Some(index) = self.key_index() else { return Ok(view) };
         let (files, ()) = futures::try_join!(self.files(filter), index.prepare())?;
-        let (Found { entries, indexed, unindexed }, changes) =
-            futures::try_join!(index.find(hashes, files, Reuse::Unlikely), self.view.unresolved())?;
+        let (Found { entries, indexed, unindexed }, named) =
+            futures::try_join!(index.find(hashes, files, Reuse::Unlikely), view.named())?;
+        let changes = named.map_or(&[][..], |(changes, _)| changes);
         // The newest files are not indexed, but those of changes by key come with their keys.
-        let lacks_them = |live: &&LiveFile| {
-            let keys = Unresolved::keys_of(&changes, live);
-            keys.is_some_and(|keys| keys.iter().all(|key| hashes.binary_search(key).is_err()))
-        };
+        let lacks_them =
+            |live: &&LiveFile| Unresolved::keys_of(changes, live).is_some_and(<[_]>::is_empty);
         let known = indexed.iter().chain(unindexed.iter().filter(lacks_them).map(|live| live.id));
         let mut positions = Positions::from_iter(known.map(|id| (id, Vec::new())));
         for Entry { file, position, .. } in entries {
@@ -155,7 +179,7 @@ impl TableView {
 
     /// Narrows it to the keys that a condition names, if no other row can meet it.
     pub(crate) async fn narrowed_to(&self, predicate: Option<&Predicate>) -> Result<Self> {
-        let predicate = predicate.filter(|_| self.may_have_index());
+        let predicate = predicate.filter(|_| self.gains_by_narrowing());
         match predicate.and_then(|it| Some((it.only_keys(self.shape())?, it.filter()))) {
             Some((hashes, filter)) => self.narrowed(&hashes, filter).await,
             None => Ok(self.clone()),

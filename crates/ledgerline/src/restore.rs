@@ -79,7 +79,11 @@ impl Table {
     }
 
     async fn latest(&self) -> Result<(TableView, Contents)> {
-        let view = self.view(Target::Latest).await?;
+        let mut view = self.view(Target::Latest).await?;
+        // A resolve that it has waited for would refuse it.
+        if view.superseded_in_hindsight(view.stored().rows).await.is_some() {
+            view = self.view(Target::Latest).await?;
+        }
         let contents = Contents::of(&view).await?;
         Ok((view, contents))
     }

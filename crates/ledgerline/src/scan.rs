@@ -137,9 +137,9 @@ impl Scan {
         Ok(files.iter().map(path).collect())
     }
 
-    /// Those files, with the rows to leave out of them.
+    /// Those files, with the rows to leave out of them. Reads no data file.
     pub async fn plan(&self) -> Result<Plan> {
-        self.view.plan(&self.filter).await
+        self.view.plan_in_hindsight(&self.filter).await
     }
 
     /// Cuts it into parts that read about `target_bytes` of files each, for workers to read.
@@ -162,13 +162,21 @@ impl Scan {
 
     /// How many rows it gives. Reads only the files whose bounds leave that open.
     pub async fn count(&self) -> Result<u64> {
-        let add = async |count, batch: RecordBatch| Ok(count + batch.num_rows() as u64);
         if self.keys.is_some() {
             return self.narrow(Vec::new(), None)?.stream().try_fold(0, add).await;
         }
         let Some(predicate) = &self.predicate else { return self.view.rows().await };
         let view = self.narrowed_view().await?;
-        let Plan { files, dead, superseded } = view.plan(&self.filter).await?;
+        let (files, gone) = view.plan_scan(&self.filter).await?;
+        let (mut plans, mut count) = (view.plans(files, gone), 0);
+        while let Some(plan) = plans.try_next().await? {
+            count += Self::count_in(&view, predicate, plan).await?;
+        }
+        Ok(count)
+    }
+
+    async fn count_in(view: &TableView, predicate: &Predicate, plan: Plan) -> Result<u64> {
+        let Plan { files, dead, superseded } = plan;
         let (whole, files): (Vec<_>, _) = files.into_iter().partition(|live| {
             predicate.covers(&live.file.bounds)
                 && !superseded.as_ref().is_some_and(|rows| rows.may_be_in(live))
@@ -177,7 +185,7 @@ impl Scan {
             whole.into_iter().partition(|live| dead.range_cardinality(live.row_range()) == 0);
         let known = counted.iter().map(|live| live.file.rows).sum::<u64>()
             + view.row_ids(&stored).await?.difference_len(&dead);
-        let reader = Reader::new(self.view.shape(), &[], Some(predicate))?;
+        let reader = Reader::new(view.shape(), &[], Some(predicate))?;
         view.read(reader, Plan { files, dead, superseded }).try_fold(known, add).await
     }
 
@@ -193,8 +201,8 @@ impl Scan {
         let scan = self.clone();
         let batches = async move {
             let view = scan.narrowed_view().await?;
-            let plan = view.plan(&scan.filter).await?;
-            Result::<_>::Ok(view.read(scan.reader, plan))
+            let (files, gone) = view.plan_scan(&scan.filter).await?;
+            Result::<_>::Ok(view.read_without(scan.reader, files, gone))
         };
         stream::once(batches).try_flatten().boxed()
     }
@@ -203,4 +211,8 @@ impl Scan {
     pub async fn collect(&self) -> Result<Vec<RecordBatch>> {
         self.stream().try_collect().await
     }
+}
+
+async fn add(count: u64, batch: RecordBatch) -> Result<u64> {
+    Ok(count + batch.num_rows() as u64)
 }

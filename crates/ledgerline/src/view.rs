@@ -15,11 +15,11 @@ use ledgerline_log::View;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::by_key::Known;
+use crate::by_key::{Known, Named};
 use crate::{Definition, Error, Expression, LiveFile, Result, Table, Time, Version};
 
 /// A plan whose unresolved keys take no more than this needs no turn.
-const LIGHT_PLAN_BYTES: u64 = 256 << 10;
+pub(crate) const LIGHT_PLAN_BYTES: u64 = 256 << 10;
 
 /// What a transaction has done to a table so far.
 #[derive(Clone, Debug, Default)]
@@ -61,6 +61,8 @@ pub struct TableView {
     shape: Shape,
     /// Empty, unless it has been [narrowed](Self::narrowed) to some keys.
     pub(crate) positions: Arc<Positions>,
+    /// Those keys.
+    pub(crate) among: Option<Arc<Named>>,
     pub(crate) overlay: Arc<Overlay>,
     pub(crate) reads: Option<Reads>,
     pub(crate) known: Arc<Known>,
@@ -71,8 +73,18 @@ impl TableView {
     /// The rows of what a table's log shows.
     pub fn new(table: Table, view: View) -> Self {
         let shape = Shape::new(view.definition.clone());
-        let (positions, overlay, known) = Default::default();
-        Self { table, view, shape, positions, overlay, reads: None, known, made: Instant::now() }
+        let (positions, among, overlay, known) = Default::default();
+        Self {
+            table,
+            view,
+            shape,
+            positions,
+            among,
+            overlay,
+            reads: None,
+            known,
+            made: Instant::now(),
+        }
     }
 
     /// The table that it is a version of.
@@ -120,19 +132,34 @@ impl TableView {
         Ok(files)
     }
 
-    /// Those files, with the rows to leave out of them. Reads no data file.
-    ///
-    /// A plan under a stream of changes by key takes megabytes, so only some are made at once.
+    /// Those files, with the rows to leave out of them. It reads no data file and waits for no resolve,
+    /// so a reader of the plan may have to read the key's columns. A scan takes [`Self::plan_scan`].
     pub async fn plan(&self, filter: &Filter) -> Result<Plan> {
-        if self.backlog_bytes() <= LIGHT_PLAN_BYTES {
+        if self.among.is_some() {
+            let (plan, named) = futures::try_join!(self.plan_marked(filter), self.named())?;
+            return Ok(Plan { superseded: named.map(|(_, it)| it.clone()), ..plan });
+        } else if self.backlog_bytes() <= LIGHT_PLAN_BYTES {
             return self.plan_at_once(filter).await;
         }
         let (view, filter) = (self.clone(), filter.clone());
-        let plan = Task::spawn(async move {
-            let _turn = view.table.lake.logs().objects().turn_to_plan().await?;
-            view.plan_at_once(&filter).await
+        self.in_turn(async move { view.plan_at_once(&filter).await }).await
+    }
+
+    /// Work on the unresolved keys of a stream takes megabytes, so only some is done at once.
+    pub(crate) async fn in_turn<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let (objects, work) = (self.table.lake.logs().objects(), Box::pin(work));
+        if self.backlog_bytes() <= LIGHT_PLAN_BYTES {
+            return work.await;
+        }
+        let turns = objects.clone();
+        let work = Task::spawn(async move {
+            let _turn = turns.turn_to_plan().await?;
+            work.await
         });
-        self.table.lake.logs().objects().in_time_at(self.table.id.into(), plan).await
+        objects.in_time_at(self.table.id.into(), work).await
     }
 
     async fn plan_at_once(&self, filter: &Filter) -> Result<Plan> {
@@ -140,9 +167,9 @@ impl TableView {
         Ok(Plan { superseded: superseded.cloned(), ..plan })
     }
 
-    /// Like [`Self::plan`], with the superseded rows among the dead. It has to look for them.
+    /// Like [`Self::plan`], with the superseded rows among the dead. It may have to look for them.
     pub(crate) async fn plan_by_ids(&self, filter: &Filter) -> Result<Plan> {
-        self.with_superseded(self.plan(filter).await?).await
+        self.with_superseded(self.plan_marked(filter).await?).await
     }
 
     /// The same for some of its files.
@@ -164,9 +191,13 @@ impl TableView {
 
     /// Like [`Self::plan_for`], with only the rows that are marked dead.
     pub(crate) async fn marked_in(&self, files: Vec<LiveFile>) -> Result<Plan> {
+        Ok(Plan { dead: Arc::new(self.dead_in(&files).await?), files, superseded: None })
+    }
+
+    /// The rows of some of its files that are marked dead, and perhaps others.
+    pub(crate) async fn dead_in(&self, files: &[LiveFile]) -> Result<IdSet> {
         let ranges: Vec<_> = files.iter().map(LiveFile::row_range).collect();
-        let dead = self.view.dead_rows(&ranges).await? | &self.overlay.killed;
-        Ok(Plan { files, dead: Arc::new(dead), superseded: None })
+        Ok(self.view.dead_rows(&ranges).await? | &self.overlay.killed)
     }
 
     /// Streams a plan's live rows.
@@ -256,18 +287,16 @@ impl TableView {
         Ok(ids)
     }
 
-    /// How many live rows it holds. Reads no data file, unless a change by key is unresolved.
+    /// How many live rows it holds. Reads no data file, unless a change by key finds no resolver.
     pub(crate) async fn rows(&self) -> Result<u64> {
         if !self.overlay.removed.is_empty() {
             let Plan { files, dead, .. } = self.plan_by_ids(&Filter::ALL).await?;
             return Ok(self.row_ids(&files).await?.difference_len(&dead));
         }
-        // First, so that a count holds little while it waits for its turn.
-        let (superseded, all) = (self.superseded_rows().await?, [0..=RowId::MAX]);
-        let (totals, dead) = futures::try_join!(self.view.totals(), self.view.dead_rows(&all))?;
+        let (superseded, totals, dead) =
+            futures::try_join!(self.superseded_rows(), self.view.totals(), self.view.dead_count())?;
         let own: u64 = self.overlay.added.iter().map(|live| live.file.rows).sum();
-        Ok((totals.rows + own)
-            .saturating_sub(dead.len() + superseded.len() + self.overlay.killed.len()))
+        Ok((totals.rows + own).saturating_sub(dead + superseded.len() + self.overlay.killed.len()))
     }
 
     pub(crate) fn predicate(&self, filter: Option<Expression>) -> Result<Option<Predicate>> {

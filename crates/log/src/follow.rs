@@ -121,6 +121,8 @@ pub struct Follower {
     poller: Poller,
     /// The rest of the way to the last head that it took from the bucket.
     backlog: Option<BoxStream<'static, Result<Vec<Commit>>>>,
+    /// Whether it may pass over the commits that mean nothing in [hindsight](ledgerline_format::Hindsight).
+    only_resolves: bool,
 }
 
 impl Logs {
@@ -132,7 +134,23 @@ impl Logs {
 
     /// Follows a table from one of its commits. Makes no request.
     pub fn follow(&self, table: TableId, after: Mark) -> Follower {
-        Follower { table, after, poller: self.poller(table), backlog: None }
+        Follower { table, after, poller: self.poller(table), backlog: None, only_resolves: false }
+    }
+
+    /// The same for a reader who looks for resolves, which may pass over other commits. It goes on
+    /// from those that `head` has, which come with it.
+    pub(crate) fn follow_resolves(
+        &self,
+        table: TableId,
+        after: Mark,
+        head: &Head,
+    ) -> (Follower, Vec<Commit>) {
+        // A repair may have given that version to another commit, which only a head that has it shows.
+        let is_same = head.tail.start() < after.version && head.check_followable(after).is_ok();
+        let held =
+            Vec::from_iter(head.tail.after(after.version).filter(|_| is_same).unwrap_or_default());
+        let after = held.last().map_or(after, |last| last.mark);
+        (Follower { only_resolves: true, ..self.follow(table, after) }, held)
     }
 }
 
@@ -141,7 +159,8 @@ impl Follower {
     pub async fn next(&mut self) -> Result<Vec<Commit>> {
         let commits = Box::pin(self.fetch()).await?;
         let mut expected = commits.iter().zip(self.after.version + 1..);
-        if !expected.all(|(commit, version)| commit.mark.version == version) {
+        if !self.only_resolves && !expected.all(|(commit, version)| commit.mark.version == version)
+        {
             self.backlog = None;
             let problem = format!("the commits after version {} have a gap", self.after.version);
             return Err(Error::corrupt(&layout::home(self.table.into()), problem));
@@ -163,7 +182,8 @@ impl Follower {
                 return Ok(commits);
             }
             if let Some(remote) = self.poller.logs.remote()
-                && let Some(commits) = remote.commits(self.table, self.after).await
+                && let Some(commits) =
+                    remote.commits(self.table, self.after, self.only_resolves).await
             {
                 commits.last().inspect(|last| self.poller.logs.observed().note(last.mark.time));
                 return Ok(commits);

@@ -30,7 +30,7 @@ pub use log::{Base, Log};
 pub use logs::Logs;
 pub use places::{Output, Place, Standing};
 pub use read::{
-    Cut, Description, Floors, Head, Limit, Lookup, Need, Observed, Reach, Replay, Run, Target,
-    View, check_name, trimmed,
+    Cut, Description, Floors, Head, Limit, Lookup, Need, Observed, Patience, Reach, Replay, Run,
+    Target, View, check_name, trimmed,
 };
 pub use remote::{Remote, Report};

@@ -58,7 +58,15 @@ pub trait Remote: PieceSource {
 
     /// Some of the commits just after this one, or none if a short wait brings none. They may enclose
     /// their files, and one that changes no row may lack its lists.
-    fn commits(&self, table: TableId, after: Mark) -> BoxFuture<'_, Option<Vec<Commit>>>;
+    ///
+    /// With `only_resolves` they are whole, but only those that mean something in
+    /// [hindsight](ledgerline_format::Hindsight).
+    fn commits(
+        &self,
+        table: TableId,
+        after: Mark,
+        only_resolves: bool,
+    ) -> BoxFuture<'_, Option<Vec<Commit>>>;
 
     /// An [excerpt](State::excerpt) of the lake's head.
     fn excerpt<'a>(&'a self, lookup: &'a Lookup) -> BoxFuture<'a, Result<Option<State>>>;

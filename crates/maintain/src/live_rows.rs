@@ -1,31 +1,36 @@
-//! Resolving a heavy stream from memory.
+//! Resolving a stream from memory.
 //!
 //! The key index names files, so each compaction makes work for it, and a resolve of half a million
 //! keys reads nearly all of it. Row ids outlast compaction. So a maintainer that has the memory reads
-//! every key once, and then follows the log: a resolve reads only the rows that are new.
+//! every key once, and then follows the log as a subscriber does: a resolve reads only the new rows.
 
-use std::pin::pin;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline::{Definition, Operation, Plan, Result, TableView, Version, set_of};
+use ledgerline::{
+    DatedRow, Definition, Operation, Plan, Result, Table, TableView, Target, Version,
+};
 use ledgerline_data::memory::Allowance;
-use ledgerline_data::{ROW_ID_COLUMN, Reader, Superseded, compute, key_hashes, row_ids};
-use ledgerline_format::{Change, Filter, IdSet, RowId};
+use ledgerline_data::{ROW_ID_COLUMN, Reader, compute, key_hashes, row_ids};
+use ledgerline_format::{Among, Bounds, Change, Commit, Filter, IdSet, Unresolved, backlog_weight};
 use ledgerline_keys::RowMap;
+use ledgerline_log::Follower;
+use ledgerline_manifest::fetch;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout_at};
 
 /// A permit of [`Room`] stands for so many rows.
 const ROWS_PER_PERMIT: u64 = 1 << 16;
 const CHUNK_ROWS: usize = 32 << 10;
 const CHUNKS_AT_ONCE: usize = 32;
 const TAKES_AT_ONCE: usize = 8;
+const SETS_AT_ONCE: usize = 32;
 /// Putting a row in the map takes as long as decoding so many bytes.
 const EFFORT_PER_ROW: u64 = 64;
 
 /// The quarter of its process's memory that a maintainer may fill with rows' keys.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Room(Arc<Semaphore>);
 
 impl Default for Room {
@@ -39,124 +44,190 @@ impl Room {
     fn take(&self, rows: u64) -> Option<OwnedSemaphorePermit> {
         self.0.clone().try_acquire_many_owned(rows.div_ceil(ROWS_PER_PERMIT).try_into().ok()?).ok()
     }
+
+    /// Whether so many rows would leave most of what is free to the heavier streams.
+    pub fn can_spare(&self, rows: u64) -> bool {
+        rows.div_ceil(ROWS_PER_PERMIT) <= self.0.available_permits() as u64 / 4
+    }
 }
 
-/// The rows of one version that are not marked dead, by their keys.
+/// The rows of one version by their keys, and those that it has superseded.
 ///
-/// Those are exactly the rows in `map` that are not in `killed`, once its own last resolve is
-/// counted. Each step takes it by value, so one that fails or is cut short leaves none behind.
+/// Its live rows are exactly those in `map` that are not in `killed`. Each step takes it by value,
+/// so one that fails or is cut short leaves none behind.
 #[derive(Debug)]
 pub struct LiveRows {
     version: Version,
-    definition: Arc<Definition>,
+    follower: Follower,
+    /// Any version with the latest definition, to read files by.
+    reading: TableView,
     map: Arc<RowMap>,
     /// How many rows the map holds, and how many it was made for.
     rows: u64,
     first_rows: u64,
     /// Rows that others have killed by id. The log does not give their keys.
     killed: IdSet,
-    /// Its own last resolve, whose rows have left the map already.
-    resolved: Option<Version>,
+    /// The rows that have left the map, and that no resolve has marked yet.
+    superseded: Vec<DatedRow>,
+    /// The version and the weight of each unresolved change.
+    unresolved: Vec<(Version, u64)>,
     room: OwnedSemaphorePermit,
 }
 
 impl LiveRows {
     /// Reads all of a version's keys. None if they do not fit.
     pub async fn load(view: &TableView, room: &Room) -> Result<Option<Self>> {
+        let (log, table) = (view.log_view(), view.table());
+        let (totals, dead) = futures::try_join!(log.totals(), log.dead_count())?;
+        let rows = totals.rows.saturating_sub(dead);
+        let Some(room) = room.take(rows) else { return Ok(None) };
         let plan = view.plan_marked(&Filter::ALL).await?;
-        let rows = rows_in(&plan).saturating_sub(plan.dead.len());
-        let may_read = plan.files.iter().all(|live| view.table().lake().may_read(&live.file));
-        let Some(room) = room.take(rows).filter(|_| may_read) else { return Ok(None) };
-        let map = compute(rows, move || Ok(Arc::new(RowMap::new(rows)))).await?;
-        fill(&map, view, plan).await?;
-        let (version, definition) = (view.version(), view.definition().clone());
-        let (first_rows, killed, resolved) = (rows, IdSet::new(), None);
-        Ok(Some(Self { version, definition, map, rows, first_rows, killed, resolved, room }))
-    }
-
-    /// Moves on to a later version. None if it must be loaded afresh.
-    pub async fn follow(mut self, view: &TableView, room: &Room) -> Result<Option<Self>> {
-        if view.version() < self.resolved.unwrap_or_default().max(self.version) {
+        if !plan.files.iter().all(|live| table.lake().may_read(&live.file)) {
             return Ok(None);
         }
-        let (mut new, mut kills) = (Plan::default(), Vec::new());
-        let mut batches = pin!(view.log_view().commits_after(self.version).await?);
-        while let Some(commits) = batches.try_next().await? {
-            for commit in commits {
-                if !is_told_by_id(&commit.change, &self.definition) {
-                    return Ok(None);
-                }
-                new.files.extend(commit.added_if(|file| file.stored_ids.is_none()));
-                let is_own = Some(commit.mark.version) == self.resolved;
-                kills.extend(commit.change.kill.clone().filter(|_| !is_own));
-            }
+        let map = compute(rows, move || Ok(Arc::new(RowMap::new(rows)))).await?;
+        let ((), changes) = futures::try_join!(fill(&map, view, plan), log.unresolved())?;
+        let (version, follower) =
+            (view.version(), table.lake().logs().follow(table.id(), log.mark));
+        let (reading, first_rows, (killed, superseded, unresolved)) =
+            (view.clone(), rows, Default::default());
+        let mut loaded = Self {
+            version,
+            follower,
+            reading,
+            map,
+            rows,
+            first_rows,
+            killed,
+            superseded,
+            unresolved,
+            room,
+        };
+        loaded.supersede(changes).await?;
+        Ok(Some(loaded))
+    }
+
+    /// The weight of its unresolved changes.
+    pub fn backlog(&self) -> u64 {
+        self.unresolved.iter().map(|(_, weight)| weight).sum()
+    }
+
+    /// Moves on to this version or a later one. None if it must be loaded afresh.
+    pub async fn follow(mut self, version: Version, room: &Room) -> Result<Option<Self>> {
+        while self.version < version {
+            let commits = self.follower.next().await?;
+            let Some(next) = self.take_in(commits, room).await? else { return Ok(None) };
+            self = next;
         }
-        let (table, objects) = (view.table(), view.table().lake().logs().objects());
-        self.rows = self.rows.saturating_add(rows_in(&new));
+        Ok(Some(self))
+    }
+
+    /// Moves on until a change is unresolved, or until `deadline`.
+    pub async fn await_change(mut self, deadline: Instant, room: &Room) -> Result<Option<Self>> {
+        while self.unresolved.is_empty()
+            && let Ok(commits) = timeout_at(deadline, self.follower.next()).await
+        {
+            let Some(next) = self.take_in(commits?, room).await? else { return Ok(None) };
+            self = next;
+        }
+        Ok(Some(self))
+    }
+
+    /// Resolves the version that it has come to. It learns of that, as of any resolve, by following on.
+    pub async fn resolve(&mut self, is_dated: bool) -> Result<Option<Version>> {
+        if self.unresolved.is_empty() {
+            return Ok(None);
+        }
+        self.reading.table().mark_superseded(self.version, self.superseded.clone(), is_dated).await
+    }
+
+    async fn take_in(mut self, commits: Vec<Commit>, room: &Room) -> Result<Option<Self>> {
+        let Some(last) = commits.last().map(|commit| commit.mark.version) else {
+            return Ok(Some(self));
+        };
+        if !commits.iter().all(|commit| is_told_by_id(&commit.change, self.reading.definition())) {
+            return Ok(None);
+        } else if commits.iter().any(|commit| commit.change.definition.is_some()) {
+            self.reading = self.reading.table().view(Target::Version(last)).await?;
+            self.reading.definition().check_writable()?;
+        }
+        let files = commits.iter().flat_map(|it| it.added_if(|file| file.stored_ids.is_none()));
+        let new = Plan { files: files.collect(), ..Plan::default() };
+        self.rows =
+            new.files.iter().map(|live| live.file.rows).fold(self.rows, u64::saturating_add);
         let lacking = self.rows.saturating_sub(self.room.num_permits() as u64 * ROWS_PER_PERMIT);
         let is_usable = self.rows / 4 <= self.first_rows.max(ROWS_PER_PERMIT)
-            && new.files.iter().all(|live| table.lake().may_read(&live.file));
+            && new.files.iter().all(|live| self.reading.table().lake().may_read(&live.file));
         let Some(more) = room.take(lacking).filter(|_| is_usable) else { return Ok(None) };
         self.room.merge(more);
 
-        let note_kills = async {
-            for kill in &kills {
-                self.killed |= ledgerline_manifest::fetch(objects, table.id(), kill).await?;
-            }
-            Ok(())
-        };
-        futures::try_join!(fill(&self.map, view, new), note_kills)?;
+        // A change spares the rows that come after it, so those may enter the map first.
+        let ((), killed, changes) = futures::try_join!(
+            fill(&self.map, &self.reading, new),
+            kills(self.reading.table(), &commits),
+            changes(self.reading.table(), &commits)
+        )?;
+        self.killed |= killed;
+        self.supersede(changes).await?;
+        if let Some(resolved) = commits.iter().filter_map(Commit::resolves).max() {
+            self.superseded.retain(|(_, version)| *version > resolved);
+            self.unresolved.retain(|(version, _)| *version > resolved);
+        }
         if self.killed.len() > self.rows / 8 {
             let (map, killed) = (self.map.clone(), std::mem::take(&mut self.killed));
             let sweep = move || Ok(map.retain(|id| !killed.contains(id)));
             self.rows = compute(self.rows * EFFORT_PER_ROW, sweep).await?;
         }
-        self.version = view.version();
+        self.version = last;
         Ok(Some(self))
     }
 
-    /// Resolves the view that it has been brought to. Gives itself back unless that fails.
-    pub async fn resolve(mut self, view: &TableView) -> Result<(Self, Option<Version>)> {
-        let Some(superseded) = view.superseded().await?.cloned() else { return Ok((self, None)) };
-        let (ids, taken) = take(&self.map, superseded).await?;
-        self.resolved = view.mark_superseded(&ids - &self.killed).await?;
-        if self.resolved.is_some() {
-            self.rows -= ids.len();
-            self.killed -= ids;
-        } else {
-            let map = self.map.clone();
-            let put_back = move || {
-                map.insert(taken.into_iter().flatten());
-                Ok(())
-            };
-            compute(view.backlog_bytes(), put_back).await?;
+    /// Takes the rows that some changes supersede out of the map, on several cores.
+    async fn supersede(&mut self, changes: Vec<Unresolved>) -> Result<()> {
+        let keys = |change: &Unresolved| change.keys.as_slice().len();
+        self.unresolved
+            .extend(changes.iter().map(|it| (it.version, backlog_weight(keys(it) as u64))));
+        let (count, changes) = (changes.iter().map(keys).sum::<usize>(), Arc::new(changes));
+        let shares = count.div_ceil(CHUNK_ROWS).clamp(1, TAKES_AT_ONCE);
+        let takes = Among::slices(shares as u64).map(|share| {
+            let (map, changes) = (self.map.clone(), changes.clone());
+            compute((count / shares) as u64 * EFFORT_PER_ROW, move || {
+                let taken = changes.iter().flat_map(|change| {
+                    let rows = map.take(share.select(&change.keys).as_slice(), change.below);
+                    rows.into_iter().map(|id| (id, change.version))
+                });
+                Ok(Vec::from_iter(taken))
+            })
+        });
+        for row in try_join_all(Vec::from_iter(takes)).await?.into_iter().flatten() {
+            self.rows -= 1;
+            if !self.killed.remove(row.0) {
+                self.superseded.push(row);
+            }
         }
-        let resolved = self.resolved;
-        Ok((self, resolved))
+        Ok(())
     }
 }
 
-/// Takes the superseded rows out of a map, on several cores. Gives their ids, and what would put them back.
-async fn take(
-    map: &Arc<RowMap>,
-    superseded: Arc<Superseded>,
-) -> Result<(IdSet, Vec<Vec<(u128, RowId)>>)> {
-    let count = superseded.keys().hashes().len();
-    let share = count.div_ceil(TAKES_AT_ONCE).max(CHUNK_ROWS);
-    let takes = (0..count).step_by(share).map(|start| {
-        let (map, superseded) = (map.clone(), superseded.clone());
-        compute(share.min(count) as u64 * EFFORT_PER_ROW, move || {
-            let taken = map.take(&Vec::from_iter(superseded.each().skip(start).take(share)));
-            Ok((set_of(taken.iter().map(|(_, id)| *id).collect()), taken))
-        })
-    });
-    let (ids, taken): (Vec<_>, _) = try_join_all(Vec::from_iter(takes)).await?.into_iter().unzip();
-    let unite = move || Ok(ids.into_iter().fold(IdSet::new(), |all, ids| all | ids));
-    Ok((compute(size_of::<RowId>() as u64 * count as u64, unite).await?, taken))
+/// The rows that some commits kill, other than by resolving.
+async fn kills(table: &Table, commits: &[Commit]) -> Result<IdSet> {
+    let mut killed = IdSet::new();
+    let others = commits.iter().filter(|commit| commit.change.resolves.is_none());
+    for kill in Vec::from_iter(others.filter_map(|commit| commit.change.kill.as_ref())) {
+        killed |= fetch(table.lake().logs().objects(), table.id(), kill).await?;
+    }
+    Ok(killed)
 }
 
-fn rows_in(plan: &Plan) -> u64 {
-    plan.files.iter().map(|live| live.file.rows).fold(0, u64::saturating_add)
+/// The changes by key among some commits.
+async fn changes(table: &Table, commits: &[Commit]) -> Result<Vec<Unresolved>> {
+    let changes = commits.iter().filter_map(|commit| {
+        let keys =
+            fetch(table.lake().logs().objects(), table.id(), &commit.change.by_key.as_ref()?.keys);
+        let (version, below, bounds) = (commit.mark.version, commit.first_row, Bounds::default());
+        Some(async move { Ok(Unresolved { version, below, keys: keys.await?.clone(), bounds }) })
+    });
+    stream::iter(Vec::from_iter(changes)).buffered(SETS_AT_ONCE).try_collect().await
 }
 
 /// Whether a change's new files and its `kill` say all that it does to the rows and their keys.

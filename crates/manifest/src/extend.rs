@@ -44,11 +44,14 @@ impl Pieces<'_> {
             self.rewrite(base, &mut files, &partition_by, scrub_before).await?;
             Ok((self.edit_set(&base.removed, &files.removed).await?, files))
         };
-        let dead = async { self.edit_set(&base.dead, &self.row_edit(commits).await?).await };
+        let dead = async {
+            let edit = self.row_edit(commits).await?;
+            try_join!(self.edit_set(&base.dead, &edit), self.dead_count(base, commits, &edit))
+        };
         let imported =
             async { self.edit_set(&base.imported, &self.import_edit(commits).await?).await };
         let unresolved = self.list_unresolved(Backlog::new(base, commits));
-        let ((removed, Files { runs, loose, .. }), dead, imported, unresolved) =
+        let ((removed, Files { runs, loose, .. }), (dead, dead_count), imported, unresolved) =
             try_join!(files, dead, imported, unresolved)?;
         let last = commits.last().map(Digest::from).or_else(|| base.last.clone());
         Ok(Manifest {
@@ -56,6 +59,7 @@ impl Pieces<'_> {
             runs,
             loose: loose.into_values().collect(),
             removed,
+            dead_count: (!dead.layers.is_empty()).then_some(dead_count),
             dead,
             imported,
             unresolved,

@@ -12,10 +12,12 @@ mod block;
 mod bridge;
 mod columns;
 mod commits;
+mod count;
 mod dense;
 mod extend;
 mod gaps;
 mod layers;
+mod parts;
 mod pieces;
 mod plan;
 mod ranges;
@@ -33,8 +35,8 @@ use futures::try_join;
 use itertools::Itertools;
 use ledgerline_bucket::Objects;
 use ledgerline_format::{
-    Commit, Filter, IdSet, LiveFile, Manifest, Result, RowId, SCRUB_AGE, SetEdit, TableId, Time,
-    Unresolved,
+    Among, Commit, Filter, IdSet, LiveFile, Manifest, Result, RowId, SCRUB_AGE, SetEdit, TableId,
+    Time, Unresolved, Version,
 };
 
 use crate::block::Block;
@@ -63,6 +65,8 @@ pub struct Shape {
     top_bytes: u64,
     /// How many intervals of consecutive ids go into one frame of a layer, at least.
     chunk_intervals: usize,
+    /// A reader who goes through all the dead rows holds about so much of them at a time.
+    slice_bytes: u64,
 }
 
 impl Shape {
@@ -73,11 +77,18 @@ impl Shape {
         loose_cells: 512,
         top_bytes: 8 << 10,
         chunk_intervals: 1024,
+        slice_bytes: 8 << 20,
     };
 
     /// For tests: a few dozen files make every kind of piece.
-    pub const TINY: Self =
-        Self { block_files: 2, run_files: 24, loose_cells: 8, top_bytes: 48, chunk_intervals: 3 };
+    pub const TINY: Self = Self {
+        block_files: 2,
+        run_files: 24,
+        loose_cells: 8,
+        top_bytes: 48,
+        chunk_intervals: 3,
+        slice_bytes: 64,
+    };
 }
 
 /// Reads and writes the manifests of a lake's tables. Clones share one cache.
@@ -179,6 +190,23 @@ impl Manifests {
         pieces.members(&base.dead, &pieces.row_edit(tail).await?, &ranges).await
     }
 
+    /// How many rows are dead. As a rule it reads only the sets of the tail.
+    pub async fn dead_count(
+        &self,
+        table: TableId,
+        base: &Manifest,
+        tail: &[Commit],
+    ) -> Result<u64> {
+        let pieces = self.pieces(table);
+        pieces.dead_count(base, tail, &pieces.row_edit(tail).await?).await
+    }
+
+    /// Of how many consecutive ids to ask for the dead rows at once. None if all of them are few.
+    pub fn dead_window(&self, base: &Manifest) -> Option<u64> {
+        let (slices, width) = count::slices(&base.dead, &self.0.shape);
+        (slices > 1).then_some(width)
+    }
+
     /// The changes by key whose old rows are not among the dead yet, oldest first.
     pub async fn unresolved(
         &self,
@@ -187,6 +215,26 @@ impl Manifests {
         tail: &[Commit],
     ) -> Result<Vec<Unresolved>> {
         self.pieces(table).unresolved(&Backlog::new(base, tail)).await
+    }
+
+    /// The same changes, with only some of their keys. It holds few others at a time, and of a
+    /// change in several parts it reads only those that may have one.
+    pub async fn unresolved_among(
+        &self,
+        table: TableId,
+        base: &Manifest,
+        tail: &[Commit],
+        among: &Among<'_>,
+    ) -> Result<Vec<Unresolved>> {
+        self.pieces(table).unresolved_among(&Backlog::new(base, tail), among).await
+    }
+
+    /// From the version of the first of those changes, or an earlier one, to that of the last.
+    pub fn unresolved_versions(
+        base: &Manifest,
+        tail: &[Commit],
+    ) -> Option<RangeInclusive<Version>> {
+        Backlog::new(base, tail).versions()
     }
 
     /// About how much those changes weigh, counted in keys. Zero only if there are none.

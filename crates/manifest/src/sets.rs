@@ -8,7 +8,7 @@ use ledgerline_format::codec;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Attached, ByKey, Change, Error, FileName, IdSet, KeyHashes, KeySet, Result, Set, SetEdit,
-    TableId,
+    SupersededAt, TableId,
 };
 
 use crate::layers::weight;
@@ -30,18 +30,25 @@ pub async fn fetch<'a, T: Set>(
     if let Some(set) = fetched.get() {
         return Ok(set);
     }
-    let key = |name: &FileName| layout::file(table.into(), Area::Sets, *name);
-    let keys = Vec::from_iter(set.files().iter().map(key));
-    let checksum = |index| set.checksums().get(index).copied();
-    let reads = keys.iter().enumerate().map(|(index, key)| get_part(objects, key, checksum(index)));
-    let reads = Vec::from_iter(reads);
-    let parts = stream::iter(reads).buffered(PARTS_AT_ONCE).try_collect().await?;
-    let misfit = || Error::corrupt(&keys.join(", "), "the parts of a set do not fit together");
+    let reads = (0..set.files().len()).map(|index| fetch_part(objects, table, set, index));
+    let parts = stream::iter(Vec::from_iter(reads)).buffered(PARTS_AT_ONCE).try_collect().await?;
+    let misfit = || {
+        let keys = set.files().iter().map(|name| layout::file(table.into(), Area::Sets, *name));
+        Error::corrupt(&Vec::from_iter(keys).join(", "), "the parts of a set do not fit together")
+    };
     let set = T::join(parts).ok_or_else(misfit)?;
     Ok(fetched.get_or_init(|| set))
 }
 
-async fn get_part<T: Set>(objects: &Objects, key: &str, checksum: Option<u32>) -> Result<T> {
+/// What one of a set's files holds.
+pub(crate) async fn fetch_part<T: Set>(
+    objects: &Objects,
+    table: TableId,
+    set: &Attached<T>,
+    index: usize,
+) -> Result<T> {
+    let key = &layout::file(table.into(), Area::Sets, set.files()[index]);
+    let checksum = set.checksums().get(index).copied();
     let object = objects.get(key, None, Hedging::Normal).await?;
     let frame = object.ok_or_else(|| Error::missing(key))?.bytes;
     let part = codec::decode(&frame).map_err(|error| Error::undecodable(key, &error))?;
@@ -108,7 +115,7 @@ pub fn inline_set_bytes(change: &Change) -> impl Iterator<Item = usize> {
     let ids = [change.kill.as_ref(), change.retire.as_ref()].into_iter().filter_map(inline);
     let by_key = inline(change.by_key.as_ref().map(|by_key| &by_key.keys)).map(hash_bytes);
     let sizes = ids.map(IdSet::serialized_size).chain(inline(change.keys.as_ref()).map(key_bytes));
-    sizes.chain(by_key)
+    sizes.chain(by_key).chain(inline(change.superseded_at.as_ref()).map(SupersededAt::bytes))
 }
 
 fn inline<T>(set: Option<&Attached<T>>) -> Option<&T> {
@@ -136,13 +143,18 @@ pub async fn detach_large_sets(
         }
         other => Ok(other),
     };
-    let (kill, retire, keys, by_key) = futures::try_join!(
+    let dates = async |set: Option<Attached<SupersededAt>>| match set {
+        Some(Attached::Inline(set)) => attach(objects, table, set.bytes(), set).await.map(Some),
+        other => Ok(other),
+    };
+    let (kill, superseded_at, retire, keys, by_key) = futures::try_join!(
         ids(change.kill),
+        dates(change.superseded_at),
         ids(change.retire),
         keys(change.keys),
         by_key(change.by_key)
     )?;
-    Ok(Change { kill, retire, keys, by_key, ..change })
+    Ok(Change { kill, superseded_at, retire, keys, by_key, ..change })
 }
 
 async fn attach<T: Set>(

@@ -3,13 +3,14 @@
 //! Each write is worked out from any version, however old, so a resolver may be frozen or doubled.
 //! The shipped `admit` judges it. What a reader then makes of the files, the dead rows and the
 //! unresolved changes must be what a plain set of rows gives, with the writes in version order.
+//! So must what it makes of the later resolves, in place of those changes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_format::{
     Action, Answer, Attached, Basis, Bounds, ByKey, Change, Commit, DataFile, Features, FileId,
-    Filter, Guard, IdSet, LiveFile, Location, Operation, Refusal, Request, RowId, Time, Version,
-    Write,
+    Filter, Guard, Hindsight, IdSet, LiveFile, Location, Operation, Refusal, Request, RowId,
+    SupersededAt, Time, Version, Write,
 };
 
 use crate::ledger::Ledger;
@@ -69,6 +70,11 @@ impl Contents {
 
     fn superseded(&self) -> BTreeSet<RowId> {
         self.unmarked().filter(|row| self.is_superseded(*row)).map(|(id, _)| id).collect()
+    }
+
+    /// The first change that supersedes a row.
+    fn superseded_at(&self, id: RowId) -> Version {
+        self.unresolved.iter().find(|(_, below)| id < *below).map_or(0, |(version, _)| *version)
     }
 
     fn live(&self) -> impl Iterator<Item = (RowId, Row)> {
@@ -169,7 +175,14 @@ impl Keys {
             Job::Compact(saw) => self.compact(at(saw), saw),
             Job::Resolve(saw) => {
                 let mut draft = Draft::new(Operation::Resolve, Some(saw));
-                draft.change.kill = attached(&at(saw).superseded());
+                let rows = at(saw).superseded();
+                let date = |id: &RowId| match self.rules.has(Rule::DateByFirstChange) {
+                    true => at(saw).superseded_at(*id),
+                    false => at(saw).unresolved.last().map_or(0, |(version, _)| *version),
+                };
+                draft.change.kill = attached(&rows);
+                draft.change.superseded_at = (!rows.is_empty())
+                    .then(|| Attached::Inline(SupersededAt::new(rows.iter().map(date))));
                 draft.change.resolves = Some(saw);
                 draft
             }
@@ -253,6 +266,26 @@ impl Keys {
         next
     }
 
+    /// A version's superseded rows as the commits after it give them, if they do.
+    fn in_hindsight(&self, world: &World, version: Version) -> Option<BTreeSet<RowId>> {
+        let (last, _) = *world.versions[version as usize].unresolved.last()?;
+        let mut rows = BTreeSet::new();
+        for Commit { change, .. } in world.table.commits.iter().skip(version as usize + 1) {
+            let through = match change.hindsight() {
+                Hindsight::Lost if self.rules.has(Rule::NoHindsightPastRestore) => return None,
+                Hindsight::Lost | Hindsight::Nothing => continue,
+                Hindsight::Resolves(through) => through,
+            };
+            if let Some((kill, dates)) = change.kill.as_ref().zip(change.superseded_at.as_ref()) {
+                rows.extend(dates.get()?.up_to(version, kill.get()?)?);
+            }
+            if through >= last {
+                return Some(rows);
+            }
+        }
+        None
+    }
+
     /// Gives the refusal, if it is not saved.
     fn send(&self, world: &mut World, draft: &Draft) -> Option<Refusal> {
         let id = work::id(0, world.versions.len() as u64, 1);
@@ -330,6 +363,20 @@ impl Protocol for Keys {
             || before.meant.iter().all(|row| row.0 != KEY || draft.taken.contains(row));
         remarks.require(Promise::Conflicts, draft.taken.is_subset(&before.meant) && saw_all);
         remarks.require(Promise::Exact, after.is_exact());
+        let size =
+            |set: &Option<Attached<IdSet>>| set.iter().filter_map(Attached::get).flatten().count();
+        let is_counted = before.dead.len() + size(&draft.change.kill)
+            == after.dead.len() + size(&draft.change.retire);
+        remarks.require(Promise::Exact, is_counted || matches!(job, Job::Restore { .. }));
+        for (version, then) in (0..).zip(&world.versions).filter(|_| matches!(job, Job::Resolve(_)))
+        {
+            let told = self.in_hindsight(world, version);
+            remarks.reach_if(
+                told.is_some() && job != Job::Resolve(version),
+                "an older version is served",
+            );
+            remarks.require(Promise::Exact, told.is_none_or(|rows| rows == then.superseded()));
+        }
         let is_left = !after.superseded().is_empty();
         remarks.reach_if(matches!(job, Job::Resolve(_)) && is_left, "a resolver is overtaken");
         remarks.reach_if(matches!(job, Job::Compact(_)) && is_left, "a superseded row is moved");

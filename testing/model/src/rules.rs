@@ -195,6 +195,10 @@ rules! {
         RestoreResolves,
         /// A restore marks as dead the rows that were superseded at its target.
         RestoreMarksSuperseded,
+        /// A resolve dates each row by the first change that superseded it.
+        DateByFirstChange,
+        /// A reader takes no superseded rows from a resolve that follows a restore.
+        NoHindsightPastRestore,
     }
     R14 {
         /// A reader takes a head as final only for the times up to which it is closed.

@@ -16,6 +16,7 @@ mod distributed;
 mod erasure;
 mod far_client;
 mod forgotten;
+mod hindsight;
 mod import;
 mod index;
 mod keeping_up;

@@ -11,6 +11,7 @@ mod names;
 mod observed;
 mod pinned;
 mod replay;
+mod resolved;
 mod snapshot;
 mod together;
 mod unplaced;
@@ -30,6 +31,7 @@ pub use locate::Limit;
 pub use names::{Description, check_name};
 pub use observed::Observed;
 pub use replay::{Replay, Run};
+pub use resolved::Patience;
 pub(crate) use verdicts::noted;
 pub use view::{Reach, Target, View};
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use futures::stream::Stream;
 use ledgerline_format::{
-    Commit, Definition, Error, Filter, IdSet, LiveFile, Mark, Position, Result, RowId, TableId,
-    Time, Unresolved, Version,
+    Among, Commit, Definition, Error, Filter, IdSet, LiveFile, Mark, Position, Result, RowId,
+    TableId, Time, Unresolved, Version,
 };
 use ledgerline_manifest::{Manifests, Totals};
 use serde::{Deserialize, Serialize};
@@ -115,9 +115,19 @@ impl View {
         ask!(self.dead_rows(ranges))
     }
 
+    /// How many rows are dead.
+    pub async fn dead_count(&self) -> Result<u64> {
+        ask!(self.dead_count())
+    }
+
     /// The changes by key whose old rows are not among the dead yet, oldest first.
     pub async fn unresolved(&self) -> Result<Vec<Unresolved>> {
         ask!(self.unresolved())
+    }
+
+    /// The same changes, with only some of their keys.
+    pub async fn unresolved_among(&self, among: &Among<'_>) -> Result<Vec<Unresolved>> {
+        ask!(self.unresolved_among(among))
     }
 
     /// About how much those changes weigh, counted in keys. Zero only if there are none.

@@ -28,6 +28,8 @@ pub(super) enum Key {
     Rows(String),
     /// A reply to subscribers, by its last commit and how many it has.
     Commits(TableId, RequestId, Version, usize),
+    /// The same to readers who look for resolves.
+    Resolves(TableId, RequestId, Version, usize),
     /// A range of a uniquely named file.
     File(TableId, FileName, Option<(u64, u64)>),
 }

@@ -213,7 +213,7 @@ impl Reader {
         while self.state.lock().reaches != Some(true) {
             sleep(FIRST_PING_AFTER).await;
         }
-        if !matches!(query, Query::Commits { .. })
+        if query.hold().is_none()
             && !self.relays.would_be_told_of(relay)
             && self.relays.listed().len() > 1
             && self.relays.contact(relay).is_in_doubt_since(sent)
@@ -277,10 +277,19 @@ impl Remote for Reader {
         })
     }
 
-    fn commits(&self, table: TableId, after: Mark) -> BoxFuture<'_, Option<Vec<Commit>>> {
+    fn commits(
+        &self,
+        table: TableId,
+        after: Mark,
+        only_resolves: bool,
+    ) -> BoxFuture<'_, Option<Vec<Commit>>> {
         Box::pin(async move {
             let hold = LONGEST_HOLD.min(self.objects.policy().patience / 4);
-            match self.read(table, Query::Commits { table, after, hold }).await {
+            let query = match only_resolves {
+                true => Query::Resolves { table, after, hold },
+                false => Query::Commits { table, after, hold },
+            };
+            match self.read(table, query).await {
                 Ok(Some(Found::Commits(commits))) => commits,
                 Ok(_) => None,
                 // Its relay is overloaded, and a subscriber can wait.

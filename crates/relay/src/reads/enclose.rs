@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::{
-    Change, Commit, Content, DataFile, Error, Location, TableId, Within, codec,
+    Change, Commit, Content, DataFile, Error, Hindsight, Location, Mark, TableId, Within, codec,
 };
 use ledgerline_log::Carried;
 use tokio::time::timeout;
@@ -57,6 +57,32 @@ impl Encloser {
         self.cache.get(key, reply.map(Ok)).await.ok()
     }
 
+    /// A reply with those of the commits after a version that tell of its superseded rows, as far as
+    /// the first that leaves no doubt. None if one is too long.
+    pub async fn reply_with_resolves<'a>(
+        &self,
+        table: TableId,
+        after: Mark,
+        commits: impl Iterator<Item = &'a Commit>,
+    ) -> Option<Bytes> {
+        let mut taken = Vec::new();
+        for commit in commits {
+            let hindsight = commit.change.hindsight();
+            taken.extend((hindsight != Hindsight::Nothing).then(|| commit.clone()));
+            match hindsight {
+                Hindsight::Lost if codec::body_bytes(commit) as u64 > REPLY_BYTES => return None,
+                Hindsight::Lost => break,
+                Hindsight::Resolves(through) if through >= after.version => break,
+                Hindsight::Nothing | Hindsight::Resolves(_) => {}
+            }
+        }
+        let key =
+            taken.last().map(|it| Key::Resolves(table, it.request, it.mark.version, taken.len()));
+        let reply = async move { reply_of(taken) };
+        let Some(key) = key else { return Some(reply.await) };
+        self.cache.get(key, reply.map(Ok)).await.ok()
+    }
+
     async fn encode(self, table: TableId, mut taken: Vec<Commit>, carried: Arc<Carried>) -> Bytes {
         let enclosing = taken.iter_mut().filter(|commit| enclosable_bytes(&commit.change) > 0);
         let mut by_object = BTreeMap::<String, Vec<&mut DataFile>>::new();
@@ -69,7 +95,7 @@ impl Encloser {
         }
         let enclosed = by_object.into_iter().map(|(key, files)| self.enclose(key, files, &carried));
         let _ = timeout(PATIENCE, join_all(Vec::from_iter(enclosed))).await;
-        codec::encode(&Reply::Found(Found::Commits(Some(taken))))
+        reply_of(taken)
     }
 
     /// Whoever gets a file that this fails to enclose reads it from the bucket, and meets any error.
@@ -92,13 +118,18 @@ impl Encloser {
     }
 }
 
+fn reply_of(commits: Vec<Commit>) -> Bytes {
+    codec::encode(&Reply::Found(Found::Commits(Some(commits))))
+}
+
 fn fitting<'a>(commits: impl Iterator<Item = &'a Commit>) -> Option<Vec<Commit>> {
     let (mut taken, mut bytes) = (Vec::new(), 0);
     for mut commit in commits.cloned() {
         let operation = commit.change.operation;
         if operation.keeps_rows() {
-            let definition = commit.change.definition.clone();
-            commit.change = Arc::new(Change { operation, definition, ..Change::default() });
+            let (definition, resolves) = (commit.change.definition.clone(), commit.change.resolves);
+            commit.change =
+                Arc::new(Change { operation, definition, resolves, ..Change::default() });
         }
         let described = match commit.change.is_blind() {
             true => (commit.change.listed() as u64 + 1) * ENTRY_BYTES,

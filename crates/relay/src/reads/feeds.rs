@@ -57,10 +57,13 @@ impl Reads {
         table: TableId,
         after: Mark,
         hold: Duration,
+        only_resolves: bool,
     ) -> Result<Option<Bytes>> {
         let Feed { mut heads, carried, .. } = self.feed(table).await?;
         let is_news = |head: &Arc<Head>| {
-            head.state.table.mark.version > after.version || head.check_followable(after).is_err()
+            let table = &head.state.table;
+            let latest = if only_resolves { table.last_resolve } else { table.mark.version };
+            latest > after.version || head.check_followable(after).is_err()
         };
         let news = heads.wait_for(|(head, _)| head.as_ref().map_or(true, is_news));
         let is_quiet = match timeout(hold.min(LONGEST_HOLD), news).await {
@@ -80,6 +83,9 @@ impl Reads {
         let Some(commits) = head.tail.after(after.version).filter(|_| is_sound) else {
             return Ok(None);
         };
+        if only_resolves {
+            return Ok(self.feeds.encloser.reply_with_resolves(table, after, commits.iter()).await);
+        }
         Ok(self.feeds.encloser.reply_with(table, commits.iter(), &carried).await)
     }
 

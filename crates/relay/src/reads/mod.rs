@@ -54,6 +54,8 @@ enum Query {
     Excerpt(Lookup),
     /// Which commits follow this one? Wait so long for any.
     Commits { table: TableId, after: Mark, hold: Duration },
+    /// The same, of the commits that tell which of its rows were superseded.
+    Resolves { table: TableId, after: Mark, hold: Duration },
     /// What does this file among a table's checkpoints hold?
     File { table: TableId, name: FileName, range: Option<Range<u64>> },
 }
@@ -84,7 +86,7 @@ impl Read {
 
     /// How long the relay may keep it waiting, if it is a subscriber's.
     pub fn hold(&self) -> Option<Duration> {
-        if let Query::Commits { hold, .. } = self.query { Some(hold) } else { None }
+        self.query.hold()
     }
 
     /// Whether a commit may be waiting for it. A writer opens its table before it has a grant.
@@ -102,7 +104,15 @@ impl Query {
             | Self::Head { table, .. }
             | Self::Past { table, .. }
             | Self::Commits { table, .. }
+            | Self::Resolves { table, .. }
             | Self::File { table, .. } => (*table).into(),
+        }
+    }
+
+    fn hold(&self) -> Option<Duration> {
+        match self {
+            Self::Commits { hold, .. } | Self::Resolves { hold, .. } => Some(*hold),
+            _ => None,
         }
     }
 

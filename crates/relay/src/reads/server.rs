@@ -124,6 +124,7 @@ impl Reads {
 
     fn has_no_room_to_open(&self, query: &Query) -> bool {
         matches!(query, Query::Head { table, .. } | Query::Past { table, .. } | Query::Commits { table, .. }
+            | Query::Resolves { table, .. }
             if self.looks.is_full() && !self.logs.has_read(*table))
     }
 
@@ -145,10 +146,12 @@ impl Reads {
             Query::Excerpt(lookup) => {
                 own(async move { self.excerpt(&lookup).await.map(Box::new) }, Found::Excerpt)
             }
-            Query::Commits { table, after, hold } => {
+            Query::Commits { table, after, hold } | Query::Resolves { table, after, hold } => {
+                let only_resolves = matches!(query, Query::Resolves { .. });
                 let none = Prepared::Own(Found::Commits(None));
                 Box::pin(
-                    self.commits(table, after, hold).map_ok(|it| it.map_or(none, Prepared::Shared)),
+                    self.commits(table, after, hold, only_resolves)
+                        .map_ok(|it| it.map_or(none, Prepared::Shared)),
                 )
             }
             Query::File { table, name, range } => {

@@ -26,12 +26,12 @@ use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSe
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayFormatType, ExecutionPlan, Partitioning};
 use futures::{StreamExt, TryStreamExt, future, stream};
-use ledgerline::{Batches, Error, Plan, TableView};
+use ledgerline::{Batches, Error, Gone, TableView};
 use ledgerline_data::Reader;
 use ledgerline_data::memory::BATCH_ROWS;
 use ledgerline_expr::language::with_one_nan;
 use ledgerline_expr::{NamedKeys, filter_for};
-use ledgerline_format::{Filter, IdSet};
+use ledgerline_format::Filter;
 
 use self::deal::{Hand, deal};
 use self::joins::KeyBits;
@@ -103,7 +103,7 @@ impl Provider {
             Filter::And(filters.iter().map(|expr| filter_for(self.0.shape(), expr)).collect());
         self.0.note_read(&filter);
         let reader = Reader::new(self.0.shape(), columns, None).map_err(to_datafusion)?;
-        let named = self.0.may_have_index().then(|| NamedKeys::new(self.0.shape(), filters));
+        let named = self.0.gains_by_narrowing().then(|| NamedKeys::new(self.0.shape(), filters));
         let view = match named.and_then(|named| named.only_hashes()) {
             Some(hashes) => self.0.narrowed(&hashes, &filter).await.map_err(to_datafusion)?,
             None => self.0.clone(),
@@ -112,19 +112,18 @@ impl Provider {
         let is_count = columns.is_empty() && filters.is_empty() && limit.is_none();
         let planned = async {
             Ok(match is_count {
-                true => (Plan::default(), Some(view.scan(None, None)?.count().await?)),
-                false => (view.plan(&filter).await?, None),
+                true => (Default::default(), Some(view.scan(None, None)?.count().await?)),
+                false => (view.plan_scan(&filter).await?, None),
             })
         };
-        let (Plan { files, dead, superseded }, count) = planned.await.map_err(to_datafusion)?;
+        let ((files, gone), count) = planned.await.map_err(to_datafusion)?;
         let reader = sieve::sifting(&reader, view.shape(), filters, session).unwrap_or(reader);
-        let reader = superseded.into_iter().fold(reader, Reader::without_superseded);
         let mut statistics = estimate(self.0.shape(), reader.schema(), &files);
         statistics.num_rows = count.map_or(statistics.num_rows, |it| Precision::Exact(it as usize));
         let (statistics, joined) = (statistics.into(), Vec::new());
         let hands = deal(files, session.config().target_partitions()).into();
         let reader = reader.skipping(filter).paced();
-        let shares = Shares { view, reader, hands, dead, count, joined, statistics, limit };
+        let shares = Shares { view, reader, hands, gone, count, joined, statistics, limit };
         Ok(DataSourceExec::from_data_source(shares))
     }
 }
@@ -135,7 +134,7 @@ struct Shares {
     view: TableView,
     reader: Reader,
     hands: Arc<[Hand]>,
-    dead: Arc<IdSet>,
+    gone: Gone,
     /// How many rows it has, if nothing else of them is wanted. Then it reads no file.
     count: Option<u64>,
     /// For some of its columns, the keys of the joins that they feed.
@@ -158,11 +157,10 @@ impl DataSource for Shares {
     fn open(&self, share: usize, _: Arc<TaskContext>) -> Outcome<SendableRecordBatchStream> {
         let hand =
             self.hands.get(share).ok_or_else(|| internal_datafusion_err!("no such share"))?;
-        let plan = Plan { files: hand.files.clone(), dead: self.dead.clone(), superseded: None };
         let reader = self.reader.clone().one_of(self.hands.len()).share(hand.share, hand.shares);
         let batches = match self.count {
             Some(count) => blank_rows(reader.schema().clone(), count),
-            None => self.view.read(reader, plan),
+            None => self.view.read_without(reader, hand.files.clone(), self.gone.clone()),
         };
         let joined = self.joined.clone();
         let batches = batches.map_err(to_datafusion).map(move |batch| {

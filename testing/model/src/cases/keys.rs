@@ -2,8 +2,12 @@
 
 use super::{Case, Setup};
 
-const BRANCHES: &[&str] =
-    &["a resolver loses", "a resolver is overtaken", "a superseded row is moved"];
+const BRANCHES: &[&str] = &[
+    "a resolver loses",
+    "a resolver is overtaken",
+    "a superseded row is moved",
+    "an older version is served",
+];
 
 pub const CASES: &[Case] = &[
     Case {

@@ -91,6 +91,8 @@ impl Rule {
             | Self::CompactionKeepsSuperseded
             | Self::OverwriteKeepsSuperseded
             | Self::RestoreResolves
+            | Self::DateByFirstChange
+            | Self::NoHindsightPastRestore
             | Self::RestoreMarksSuperseded => ("keys/resolvers", Exact),
             Self::DateAfterObserved
             | Self::CutAtOneTime

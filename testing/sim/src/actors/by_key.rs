@@ -1,13 +1,20 @@
 //! Changes by key that read nothing, and the resolvers that follow them.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
-use ledgerline_format::{ByKey, Filter, Guard, KeyHashes, Operation, Result, TableId};
-use ledgerline_log::Target;
+use ledgerline_format::feature::DATED_RESOLVES;
+use ledgerline_format::upgrade::Required;
+use ledgerline_format::{
+    Action, Attached, ByKey, Filter, Guard, KeyHashes, Operation, Result, SupersededAt, TableId,
+};
+use ledgerline_log::{Patience, Target, View};
 use tokio::time::sleep;
 
 use super::Client;
 use super::draft::Planned;
+use crate::check::Checker;
 use crate::rows::{self, ARCHIVE, EVERY_KEY, Scan};
 
 impl Client {
@@ -72,7 +79,10 @@ impl Client {
     pub async fn keep_resolving(&self) {
         while self.world.next_step().await {
             let Some(&table) = self.some_tables(1).first() else { return };
-            self.excuse(self.resolve_keys(table).await);
+            let (resolved, checked) =
+                futures::join!(self.resolve_keys(table), Box::pin(self.check_hindsight(table)));
+            self.excuse(resolved);
+            self.excuse(checked);
         }
     }
 
@@ -83,11 +93,57 @@ impl Client {
         }
         let scan = Scan::read(&self.world, &view, EVERY_KEY).await?;
         let mut draft = Planned::after(&view, Operation::Resolve, None);
+        // A resolver of a small table gives no dates.
+        if view.mark.version % 8 > 0 && !scan.superseded.is_empty() {
+            draft.change.superseded_at = self.dates(&view, &scan).await?;
+        }
         draft.change.kill = self.attach_ids(table, scan.superseded).await?;
         draft.change.resolves = Some(view.mark.version);
         if self.world.strikes(0.3) {
             sleep(self.world.fault_span()).await;
         }
         self.commit(&[draft]).await
+    }
+
+    /// When each of a version's superseded rows was, if its log can be made to require that.
+    async fn dates(&self, view: &View, scan: &Scan) -> Result<Option<Attached<SupersededAt>>> {
+        let head = self.logs.log(view.table).last_seen();
+        if !head.is_some_and(|head| head.state.required.has(DATED_RESOLVES)) {
+            let writer_features = [DATED_RESOLVES.to_owned()].into();
+            let action = Action::Require(Required { writer_features, ..Required::default() });
+            if self.writer.record(view.table.into(), action).await?.is_err() {
+                return Ok(None);
+            }
+        }
+        let changes = view.unresolved().await?;
+        let gone = scan.unmarked().filter(|(id, _)| scan.superseded.contains(*id));
+        let dates = BTreeMap::from_iter(gone.filter_map(|(id, row)| {
+            let mut later = changes.iter().filter(|change| id < change.below);
+            Some((id, later.find(|it| it.keys.as_slice().contains(&rows::hash(row.key)))?.version))
+        }));
+        self.attach(view.table, SupersededAt::new(dates.values().copied())).await.map(Some)
+    }
+
+    /// Holds what the log tells of a recent version without its keys against what they tell.
+    async fn check_hindsight(&self, table: TableId) -> Result<()> {
+        let latest = self.logs.view(table, Target::Latest).await?.mark.version;
+        let version = latest.saturating_sub(self.world.dice.within(0..8));
+        let view = self.logs.view(table, Target::Version(version)).await?;
+        let head = self.logs.glance(&self.logs.log(table)).await?;
+        let patience = Patience { wait: Duration::from_secs(2), commits: 64 };
+        let told = view.superseded_in_hindsight(&head, patience).await;
+        let scan = Scan::read(&self.world, &view, EVERY_KEY).await?;
+        self.world.add("by key: rows in hindsight", told.iter().any(|it| !it.is_empty()).into());
+        if told.as_ref().is_some_and(|told| *told != scan.superseded) {
+            let what =
+                format!("{:?} superseded {:?}, and not {told:?}", view.mark, scan.superseded);
+            self.world.violate(Checker::Exact, what);
+        }
+        let (counted, dead) = (view.dead_count().await?, scan.dead_in_files().len());
+        if counted != dead {
+            let what = format!("{:?} has {dead} dead rows, and not {counted}", view.mark);
+            self.world.violate(Checker::Exact, what);
+        }
+        Ok(())
     }
 }

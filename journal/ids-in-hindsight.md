@@ -1,0 +1,77 @@
+# Readers get the ids of superseded rows
+
+**The problem.** [A change by key reads nothing](changes-by-key.md), so every reader paid for it. One unresolved key made a scan fetch and hash the key column of every file that its bounds allowed, and a stream always has one.
+Every reader also fetched and sorted the whole backlog, even for one row, and `count` loaded every dead id. The benchmark's scans read every column, which hid all that.
+With 10,000 keys a second on 10 million rows, `count` took 15 times as long as at rest, and a sum six times.
+
+## Who finds the old rows
+
+The resolver finds each old row once anyway. The question was how its answer reaches a reader whose version is older than the resolve. These were weighed by reasoning, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| New rows stay invisible until they are resolved | A writer would not see its own commit, and a lake with no maintainer would stand still |
+| Readers ask the maintainer | Maintainers would need an address, a port and a proof of the caller's rights. It saves one put |
+| A reader moves on to the version that the next resolve covers | It needs no change of format, but a view never moves. Snapshots, transactions, pins and old versions would gain nothing |
+| The resolve lists a set of ids for each version | 200 scattered ids take ten bytes each as a Roaring set |
+| **The resolve dates each row in its `kill`** | Chosen. A date takes one or two bytes, and none if there was one change. The log is the only channel |
+
+A row is dated by the *first* change that superseded it. The map of keys knew only the last, and the model shows in three commits that this serves a wrong set.
+It also shows that no resolve after a restore can be trusted. A repair removes files that may hold such rows, so a reader gives up at any commit that removes files, other than a compaction.
+
+## The wait
+
+A reader's version is resolved by the first resolve that begins after it. If resolves follow each other and take *T*, it waits 1.5 *T* on average. *T* cannot be under one commit, about 60 ms on the `s3` profile.
+A resolve used to open the latest version, fetch the new files and sort the backlog, put its set, and commit. That took 400 ms or more, one to four times a second. Now:
+
+- The resolver follows the log as a subscriber does, so a relay sends it each commit with its small files.
+- It takes each change's rows out of its map as the change comes. Nothing is sorted, the dates fall out by themselves, and a resolve that loses has nothing to put back.
+- Sets of up to 64 KiB travel in the segment.
+- A waiting reader asks the relay only for resolves. A subscription would have sent it every row of the stream.
+
+Resolves that overlap in time would shorten the wait to *T*, but the log refuses one that began before the last had landed. That rule was kept.
+
+**Prompt resolves cost commits.** A stream of a few commits a second gets a resolve for each, and a reservation every 4 s. Under 262,144 rows, testing the keys takes less time than the wait, so such tables are left as they were.
+
+## Not waiting in vain
+
+A reader waits only while a maintainer has reserved the chore, and for as long as reading the keys would take. A reservation outlives its maintainer by 12 s, though.
+The first try told how long the resolver had been silent from the dates of checkpoints. Each new checkpoint made the backlog look young again, and a test showed reads waiting for a dead maintainer a second time. The state now has `lag`, which says it exactly.
+
+A restore that waited for a resolve would always be refused by it. It now looks at the table again after the wait.
+
+## Bounded memory
+
+| What grew | Now |
+|---|---|
+| The backlog, for one row | A read that names its keys keeps only those. A change of millions lies in ascending parts, and the even spread of hashes says which part to read |
+| The backlog, with no resolver | It is taken four million keys at a time |
+| Dead ids, for `count` | The manifest counts them |
+| Dead ids, for a scan | They are fetched for a few files at a time, unless over 16 files span the same ids |
+
+An exact count at each checkpoint would read the whole set of dead rows, since a stream's are everywhere. So the count goes by the sizes of each commit's two sets.
+That needs no new rule: a commit that killed a dead row could already have left it in no file, by racing a compaction. The model now checks the sizes, and `verify` checks the count.
+
+Splits and the catalog get superseded rows by id too, but still hold all the dead ids of what they plan.
+
+## The feature
+
+An older committer would drop the dates, and an older cleaner would delete their file. So writers must know `dated-resolves`. A change of definition would have shown in history, moved the catalog's schema and raced users' alters.
+A `require` record in the table's log does none of that, and the release before already obeys it there. Older readers go on reading. `dead_count` and `lag` need no feature, since each may be absent.
+
+| Beside | |
+|---|---|
+| Open handles, changes of columns | Ids name no column. A view that is over a second old looks at the head before it decides. The resolver takes each new definition from the log |
+| Transactions, redone statements | Their own rows lie above every change's `below`. Writes that read keys anyway use `plan`, which never waits |
+| Keys | A key that was appended twice has two rows, each with its own date |
+| Carried files, compaction | Compaction keeps ids and superseded rows. The resolver reads carried files from the relay's reply |
+| Vacuum, erasure, pins | Dates hold no value, and go with their commit as other sets do. A pinned version whose log is trimmed goes by keys |
+| Subscribers | They get a resolve without its sets, as before |
+| Drop and undrop | Neither removes a file or marks a row |
+| Backup, repair | Both go by the one list of references. A reader checks that the log still has its version, and stops at a repair |
+| Adopted files | A maintainer that may not read them resolves nothing, so readers go by keys after one wait |
+| The catalog, the connectors | Loads, splits and counts all ask the same function for ids |
+| Read-only callers | Waiting writes nothing |
+| No relay | Resolver and reader poll the bucket, which adds two or three gets to *T* |
+
+`tables/hindsight.rs` kills, freezes and adds maintainers beside compaction, vacuum, restores and backups. The simulation holds what resolves tell against what keys tell.
