@@ -18,6 +18,7 @@ use ledgerline_format::{
     Attached, Basis, Bounds, Change, ColumnBounds, DataFile, Definition, FileName, KeySet,
     Location, Operation, Value,
 };
+use ledgerline_relay::Relay;
 use parking_lot::Mutex;
 
 use crate::keyed;
@@ -34,6 +35,8 @@ const SMALL_BYTES: u64 = 12_000;
 /// Large enough for compaction to leave alone.
 const LARGE_BYTES: u64 = 256 << 20;
 const UPSERT_KEYS: u64 = 100;
+/// As many as two relays call their busiest.
+const BUSY_TABLES: usize = 32;
 const AT_ONCE: usize = 512;
 const LEAST_ROWS_PER_LOADER: u64 = 10_000_000;
 const MOST_LOADERS: u64 = 16;
@@ -93,6 +96,9 @@ pub async fn preload(workload: &Workload, store: Arc<dyn Bucket>) -> Result<Time
     )
     .await?;
     ledgerline_cleanup::vacuum_lake_log(lake.writer(), VacuumOptions::default()).await?;
+    // The history was written with no relay, and one would have left this.
+    let busy = tables.iter().take(BUSY_TABLES).map(|table| table.id().into());
+    Relay::list_as_busy(lake.logs().objects(), &Vec::from_iter(busy)).await?;
     lake.close().await;
     let written = began.elapsed();
 
