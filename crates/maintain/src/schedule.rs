@@ -51,6 +51,12 @@ impl Pace {
         self.round >= LARGE_ROUND
     }
 
+    /// How many of these tables are looked at in a second, at most, if all are idle. Beside relays they
+    /// are first opened no faster, however many maintainers share them.
+    pub fn looks(self, tables: usize) -> f64 {
+        tables as f64 / (self.round * 5 / 2).as_secs_f64()
+    }
+
     /// The least time between visits to a table with under a commit a second, whose files must ripen
     /// anyway. A lake of very many tables has thousands of those.
     pub fn least_pause(self, head: &Head, now: Time) -> Duration {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use ledgerline::{Result, Table};
 use ledgerline_format::LogId;
 use ledgerline_health::reports;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio::time::{Instant, sleep};
 
@@ -21,11 +21,12 @@ const LAKE_VACUUM_EVERY: Duration = Duration::from_secs(120);
 /// Maintainers that start together have reported within this time.
 const SETTLING: Duration = Duration::from_secs(2);
 const ASK_RELAYS_EVERY: Duration = Duration::from_secs(2);
-/// So many tables that are new to it are opened at once. The others follow one by one: slowly if relays
-/// tell which are busy.
-const OPENED_AT_ONCE: u32 = 64;
-const OPENINGS_APART: Duration = Duration::from_millis(2);
-const OPENINGS_APART_BESIDE_RELAYS: Duration = Duration::from_millis(20);
+/// So many tables that are new to it are opened at once. The others take turns.
+const OPENED_AT_ONCE: usize = 64;
+/// With no relay to tell which of them are busy.
+const OPENINGS_A_SECOND: f64 = 500.0;
+/// Relays that are silent for less than this may only be overloaded, and no load is added then.
+const RELAYS_MISSED_AFTER: Duration = Duration::from_secs(30);
 
 /// The task of one log.
 struct Watcher {
@@ -40,14 +41,17 @@ pub struct Watch {
     tasks: JoinSet<()>,
     watchers: BTreeMap<LogId, Watcher>,
     stopping: watch::Sender<bool>,
-    /// Whether any relay answered when last asked.
-    has_relays: bool,
+    /// When a relay last answered, or else when it started.
+    relays_heard: Instant,
+    /// The turns to open a table.
+    openings: Arc<Semaphore>,
 }
 
 impl Watch {
     pub fn new(maintainer: Maintainer, id: u64) -> Self {
         let (tasks, watchers, stopping) = Default::default();
-        Self { maintainer, id, tasks, watchers, stopping, has_relays: false }
+        let (relays_heard, openings) = (Instant::now(), Arc::new(Semaphore::new(0)));
+        Self { maintainer, id, tasks, watchers, stopping, relays_heard, openings }
     }
 
     /// The lake's tables.
@@ -63,7 +67,6 @@ impl Watch {
     pub async fn follow(&mut self, tables: Vec<Table>) -> Infallible {
         if self.maintainer.pace().is_large() {
             sleep(SETTLING).await;
-            self.wake_busy().await;
         }
         let mut tables = Ok(tables);
         loop {
@@ -73,7 +76,15 @@ impl Watch {
             let due = Instant::now() + NEW_TABLES_EVERY;
             while self.maintainer.pace().is_large() && Instant::now() < due {
                 self.wake_busy().await;
-                sleep(if self.has_relays { ASK_RELAYS_EVERY } else { NEW_TABLES_EVERY }).await;
+                let (span, rate) = match self.relays_heard.elapsed() < RELAYS_MISSED_AFTER {
+                    true => (ASK_RELAYS_EVERY, self.maintainer.pace().looks(self.watchers.len())),
+                    false => (NEW_TABLES_EVERY, OPENINGS_A_SECOND),
+                };
+                self.allow_openings((rate * span.as_secs_f64()).ceil() as usize);
+                sleep(span).await;
+            }
+            if !self.maintainer.pace().is_large() {
+                self.allow_openings(self.watchers.len());
             }
             tokio::time::sleep_until(due).await;
             tables = self.tables().await;
@@ -91,14 +102,13 @@ impl Watch {
         tables.retain(|table| share.has(Some(table)));
         // Maintainers that start together begin with different tables.
         tables.sort_by_cached_key(|_| objects.env().random());
-        let apart = if self.has_relays { OPENINGS_APART_BESIDE_RELAYS } else { OPENINGS_APART };
-        let (mut gone, mut opened) = (std::mem::take(&mut self.watchers), 0_u32);
+        let (mut gone, mut opened) = (std::mem::take(&mut self.watchers), 0);
         for table in tables.into_iter().map(Some).chain(share.has(None).then_some(None)) {
             let log = table.as_ref().map_or(LogId::Lake, |table| table.id().into());
             let watcher = gone.remove(&log).filter(|it| !it.task.is_finished());
             let watcher = watcher.unwrap_or_else(|| {
                 opened += 1;
-                self.start(table, apart * opened.saturating_sub(OPENED_AT_ONCE))
+                self.start(table, opened > OPENED_AT_ONCE)
             });
             self.watchers.insert(log, watcher);
         }
@@ -115,11 +125,18 @@ impl Watch {
         Ok(())
     }
 
-    fn start(&mut self, table: Option<Table>, delay: Duration) -> Watcher {
+    /// Turns that are not taken do not add up.
+    fn allow_openings(&self, count: usize) {
+        self.openings.forget_permits(usize::MAX);
+        self.openings.add_permits(count.min(self.watchers.len()));
+    }
+
+    fn start(&mut self, table: Option<Table>, takes_turn: bool) -> Watcher {
+        let turns = takes_turn.then(|| self.openings.clone());
         let (maintainer, is_busy) = (self.maintainer.clone(), Arc::<Notify>::default());
         let rest = Rest { is_busy: is_busy.clone(), stopped: self.stopping.subscribe() };
         let task = match table {
-            Some(table) => self.tasks.spawn(maintainer.watch_table(table, delay, rest)),
+            Some(table) => self.tasks.spawn(maintainer.watch_table(table, turns, rest)),
             None => self.tasks.spawn(maintainer.watch_lake(rest)),
         };
         Watcher { task, is_busy }
@@ -128,7 +145,9 @@ impl Watch {
     /// Cuts short the rest of the tables that relays say are busy.
     async fn wake_busy(&mut self) {
         let busiest = self.maintainer.0.lake.router().busiest().await;
-        self.has_relays = busiest.is_some();
+        if busiest.is_some() {
+            self.relays_heard = Instant::now();
+        }
         let watchers = busiest.iter().flatten().filter_map(|log| self.watchers.get(log));
         watchers.for_each(|watcher| watcher.is_busy.notify_one());
     }
@@ -163,9 +182,13 @@ impl Rest {
 }
 
 impl Maintainer {
-    async fn watch_table(self, table: Table, delay: Duration, mut rest: Rest) {
-        if !delay.is_zero() && rest.wait(delay, Duration::ZERO).await {
-            return;
+    async fn watch_table(self, table: Table, turns: Option<Arc<Semaphore>>, mut rest: Rest) {
+        if let Some(turns) = turns {
+            tokio::select! {
+                biased;
+                _ = rest.wait(Duration::MAX, Duration::ZERO) => {}
+                Ok(turn) = turns.acquire() => turn.forget(),
+            }
         }
         let (mut state, mut backoff) = (TableState::new(table, false), AFTER_FAILURE);
         loop {

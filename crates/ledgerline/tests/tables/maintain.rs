@@ -240,18 +240,80 @@ fn the_tables_at_which_one_maintainer_fails_are_looked_after_by_another() {
     });
 }
 
+/// A lake of so many empty tables, which have been idle for two hours, and a way to open it.
+async fn large_lake(seed: u64, tables: usize) -> (ledgerline_kit::World, Options) {
+    let kit = ledgerline_kit::World::new(Profile::default(), seed);
+    let options = Options { network: Some(kit.wires.clone()), ..Options::default() };
+    let (lake, plain) =
+        (Lake::new(kit.bucket(), kit.env(), options.clone()), TableOptions::default());
+    for number in 0..tables {
+        lake.create_table(&format!("t{number}"), &schema(), &plain).await.unwrap();
+    }
+    sleep(120 * MINUTE).await;
+    (kit, options)
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_maintainers_open_no_more_tables_a_second_unless_the_relays_are_gone() {
+    let (kit, options) = large_lake(0, 600).await;
+    kit.start_relay("relay").await;
+    let all = [(); 3]
+        .map(|()| Maintainer::at_rate(&Lake::new(kit.bucket(), kit.env(), options.clone()), 10.0));
+    for maintainer in all.clone() {
+        tokio::spawn(async move { maintainer.run(std::future::pending()).await });
+    }
+    let visits = || all.iter().map(|it| it.report().visits).sum::<u64>();
+    sleep(MINUTE / 3).await;
+    // Each opens 64 at once. At this rate they then open four a second between them, rounded up.
+    assert!((3 * 64 + 60..3 * 64 + 120).contains(&visits()), "{}", visits());
+    kit.wires.kill("relay");
+    sleep(MINUTE / 3).await;
+    assert!(visits() < 3 * 64 + 240, "{}", visits());
+    sleep(MINUTE / 2).await;
+    assert!(visits() >= 600, "{}", visits());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_starts_in_a_large_lake_asks_only_for_the_tables_that_were_busy() {
+    let (kit, options) = large_lake(0, 300).await;
+    kit.start_relay("first").await;
+    let table = Lake::new(kit.bucket(), kit.env(), options).table("t7").await.unwrap();
+    for id in 0..200 {
+        tokio::join!(table.append(rows(&[(id, 0)])), sleep(MINUTE / 150)).0.unwrap();
+    }
+    kit.wires.stop("first").await;
+    sleep(MINUTE).await;
+    let relay = kit.start_relay("second").await;
+    let others = Arc::new(AtomicU64::new(0));
+    let (counted, home) = (others.clone(), format!("tables/{}/", table.id()));
+    kit.wires.bucket("second").script(move |_, key| {
+        counted.fetch_add((key.starts_with("tables/") && !key.starts_with(&home)).into(), Relaxed);
+        None
+    });
+    sleep(MINUTE / 6).await;
+    assert!(relay.writer().logs().has_read(table.id()));
+    assert_eq!(others.load(Relaxed), 0);
+}
+
+/// The tables take 83 at most, as the test of a large idle lake shows.
+#[tokio::test(start_paused = true)]
+async fn two_relays_and_a_maintainer_add_under_seventeen_requests_a_second_to_an_idle_lake() {
+    let (kit, options) = large_lake(0, 210).await;
+    tokio::join!(kit.start_relay("a"), kit.start_relay("b"));
+    let maintainer = Maintainer::new(&Lake::new(kit.bucket(), kit.env(), options));
+    tokio::spawn(async move { maintainer.run(std::future::pending()).await });
+    sleep(5 * MINUTE).await;
+    let requests = kit.count_keys(None, "lake/".to_owned());
+    sleep(4 * MINUTE).await;
+    assert!(requests.load(Relaxed) < 17 * 240, "{} a second", requests.load(Relaxed) / 240);
+}
+
 #[test]
 fn in_a_large_lake_a_table_that_turns_busy_is_soon_compacted_and_quiet_ones_can_wait() {
     on_each_seed(0..2, |seed| {
         simulate(async {
-            let kit = ledgerline_kit::World::new(Profile::default(), seed);
-            let options = Options { network: Some(kit.wires.clone()), ..Options::default() };
+            let (kit, options) = large_lake(seed, 400).await;
             let lake = || Lake::new(kit.bucket(), kit.env(), options.clone());
-            let (writers, plain) = (lake(), TableOptions::default());
-            for number in 0..400 {
-                writers.create_table(&format!("t{number}"), &schema(), &plain).await.unwrap();
-            }
-            sleep(120 * MINUTE).await;
             kit.start_relay("relay").await;
             let maintainer = Maintainer::new(&lake());
             let running = maintainer.clone();
@@ -261,7 +323,7 @@ fn in_a_large_lake_a_table_that_turns_busy_is_soon_compacted_and_quiet_ones_can_
             sleep(MINUTE / 4).await;
             assert!(maintainer.report().visits >= 400);
 
-            let table = writers.table("t7").await.unwrap();
+            let table = lake().table("t7").await.unwrap();
             for _ in 0..20 {
                 let appends = (0..40).map(|id| table.append(rows(&[(id, 0)])));
                 tokio::join!(futures::future::try_join_all(appends), sleep(MINUTE / 120))
