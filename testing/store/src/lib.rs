@@ -27,6 +27,7 @@ mod logs;
 mod map;
 mod node;
 mod peer;
+mod popular;
 mod reclaim;
 mod repeats;
 mod replica;

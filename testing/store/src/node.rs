@@ -18,6 +18,7 @@ use crate::disk::Disk;
 use crate::identity::Identity;
 use crate::map::{Map, Members, NodeId, ShardId};
 use crate::peer::{Dialer, Greeting, Peers, Request, Response};
+use crate::popular::Popular;
 use crate::repeats::{PutSummary, RecentPuts};
 use crate::replica::{self, Refusal, Replicas, Stance, copy::Arrivals, pace::Pace};
 use crate::router::Routes;
@@ -46,6 +47,7 @@ pub struct Node {
     /// The bodies that clients are sending to this node, and of which it has staged a chunk.
     pub receiving: Mutex<HashSet<Id>>,
     pub pace: Mutex<Pace>,
+    pub popular: Popular,
     contests: Contests,
     recent_puts: RecentPuts,
     map: watch::Sender<Map>,
@@ -85,6 +87,7 @@ impl Node {
             arrivals: Arrivals::default(),
             receiving: Mutex::default(),
             pace: Mutex::default(),
+            popular: Popular::default(),
             contests: Contests::default(),
             recent_puts: RecentPuts::default(),
             map,

@@ -157,31 +157,47 @@ pub(super) fn parse(frame: BytesMut) -> io::Result<Frame> {
         .map_err(io::Error::other)
 }
 
+/// The way back to a caller.
+#[derive(Clone)]
+struct Replies {
+    frames: mpsc::UnboundedSender<Vec<u8>>,
+    backlog: Arc<AtomicUsize>,
+}
+
+impl Replies {
+    /// A read that finds the link full has failed, and its caller tries again.
+    fn send(&self, id: u64, response: Response) {
+        let is_full = self.backlog.load(Relaxed) > BACKLOG_BYTES;
+        let is_dropped = is_full && matches!(response, Response::Read(..));
+        let frame = Frame::Reply(id, if is_dropped { Response::Failed } else { response }).encode();
+        self.backlog.fetch_add(frame.len(), Relaxed);
+        self.frames.send(frame).ok();
+    }
+}
+
 /// The called end, once the caller has proved itself. Returns when the connection ends.
 pub async fn serve(node: Arc<Node>, stream: impl Stream, agreed: StoreId) -> io::Result<()> {
     let (input, output) = tokio::io::split(stream);
-    let (replies, mut queue) = mpsc::unbounded_channel();
+    let (frames, mut queue) = mpsc::unbounded_channel();
+    let replies = Replies { frames, backlog: Arc::default() };
     let requests = read_frames(input, |frame| match frame {
         Frame::Raft { shard, fitness, message } => {
             if let Ok(message) = Message::parse_from_carllerche_bytes(&message) {
                 node.replicas.deliver(shard, fitness, message);
             }
         }
-        Frame::Call(id, Request::Witness { shard }) => {
-            replies.send(Frame::Reply(id, node.testify(shard)).encode()).ok();
-        }
+        Frame::Call(id, Request::Witness { shard }) => replies.send(id, node.testify(shard)),
         Frame::Call(id, request) => {
             let (node, replies) = (node.clone(), replies.clone());
-            tokio::spawn(async move {
-                replies.send(Frame::Reply(id, node.handle(request).await).encode()).ok();
-            });
+            tokio::spawn(async move { replies.send(id, node.handle(request).await) });
         }
         Frame::Reply(..) => {}
     });
+    let taken = |bytes| _ = replies.backlog.fetch_sub(bytes, Relaxed);
     let conversation = async {
         tokio::select! {
             ended = requests => ended,
-            ended = write_frames(output, None, &mut queue, drop) => ended,
+            ended = write_frames(output, None, &mut queue, taken) => ended,
         }
     };
     tokio::select! {
@@ -219,5 +235,23 @@ async fn write_frames(
         tokio::task::yield_now().await;
         taken(frame.len());
         next = Some(frame);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::shard::Answer;
+
+    #[test]
+    fn replies_that_wait_for_a_full_link_take_bounded_memory() {
+        let (frames, mut queue) = mpsc::unbounded_channel();
+        let (replies, piece) =
+            (Replies { frames, backlog: Arc::default() }, Bytes::from(vec![1; 1 << 20]));
+        (0..200)
+            .for_each(|id| replies.send(id, Response::Read(Answer::Piece(piece.clone()), None)));
+        let sent = Vec::from_iter(std::iter::from_fn(|| queue.try_recv().ok()));
+        assert_eq!(sent.len(), 200, "every call has its answer");
+        assert!(sent.iter().map(Vec::len).sum::<usize>() < BACKLOG_BYTES + (2 << 20));
     }
 }

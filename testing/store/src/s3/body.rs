@@ -1,6 +1,5 @@
 //! Bodies in and out, a chunk at a time, so that memory does not grow with an object's size.
 
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +21,7 @@ use super::offered::CHECKSUMS;
 use crate::map::ShardId;
 use crate::node::Node;
 use crate::server::BodyCopy;
-use crate::shard::{Answer, Blob, Body, CHUNK_BYTES, Chunk, Command, Id, Object, Outcome, Query};
+use crate::shard::{Blob, Body, CHUNK_BYTES, Chunk, Command, Id, Object, Outcome};
 
 const CHUNKS_IN_FLIGHT: usize = 4;
 /// Hashing more than this would hold up other requests.
@@ -304,7 +303,13 @@ async fn etag_of(known: Option<String>, chunks: Vec<Bytes>, size: u64) -> S3Resu
 
 /// The bytes of `range`, of which `first` is already here. If the object is deleted or replaced
 /// meanwhile, the body breaks off; it never mixes two versions.
-pub fn stream(call: &mut Call, object: &Object, range: Range<u64>, first: Bytes) -> StreamingBlob {
+pub fn stream(
+    call: &mut Call,
+    object: &Object,
+    range: Range<u64>,
+    first: Bytes,
+    is_popular: bool,
+) -> StreamingBlob {
     call.carried(range.end - range.start);
     call.transfer(first.len() as u64);
     let rest: Vec<_> = object.pieces(range).skip(1).collect();
@@ -314,13 +319,7 @@ pub fn stream(call: &mut Call, object: &Object, range: Range<u64>, first: Bytes)
     let (node, shard, fate) = (call.node.clone(), call.shard, call.fate);
     let (mut sender, receiver) = futures::channel::mpsc::channel(0);
     tokio::spawn(async move {
-        let fetch = |piece| async {
-            match node.read(shard, Query::Piece(piece)).await {
-                Ok(Answer::Piece(bytes)) => Ok(bytes),
-                Ok(_) => Err(io::Error::from(io::ErrorKind::NotFound)),
-                Err(failure) => Err(io::Error::other(failure)),
-            }
-        };
+        let fetch = |piece| node.piece(shard, piece, is_popular);
         let mut due = Instant::now() + fate.total - fate.before;
         // Whole batches, so that no read's timer runs while a slow client holds us up.
         let mut batch = vec![Ok(first)];

@@ -53,7 +53,13 @@ pub async fn get(call: &mut Call, input: GetObjectInput) -> S3Result<GetObjectOu
             Span::From { start: first, end: last.map_or(u64::MAX, |last| last.saturating_add(1)) }
         }
     };
-    let (object, first) = fetch(call, Some(span)).await?;
+    let is_popular =
+        matches!(span, Span::From { start, .. } if call.node.popular.has(&call.key, start));
+    let shared = if is_popular { fetch_shared(call, span).await? } else { None };
+    let (object, first) = match shared {
+        Some(found) => found,
+        None => fetch(call, Some(span)).await?,
+    };
     let conditions = Conditions {
         if_match: input.if_match,
         if_none_match: input.if_none_match,
@@ -65,12 +71,13 @@ pub async fn get(call: &mut Call, input: GetObjectInput) -> S3Result<GetObjectOu
     if input.range.is_some() && range.is_empty() {
         return Err(s3_error!(InvalidRange, "The object has {size} bytes."));
     }
+    call.node.popular.note(&call.key, &range);
     Ok(GetObjectOutput {
         content_length: Some((range.end - range.start) as i64),
         content_range: input
             .range
             .map(|_| format!("bytes {}-{}/{size}", range.start, range.end - 1)),
-        body: Some(body::stream(call, &object, range, first)),
+        body: Some(body::stream(call, &object, range, first, is_popular)),
         accept_ranges: Some("bytes".into()),
         last_modified: Some(timestamp(object.modified)),
         e_tag: Some(ETag::Strong(object.etag)),
@@ -105,6 +112,13 @@ async fn fetch(call: &Call, span: Option<Span>) -> S3Result<(Object, Bytes)> {
         Answer::Object(object, first) => Ok((object, first)),
         _ => Err(s3_error!(NoSuchKey, "The specified key does not exist.")),
     }
+}
+
+/// None if the object has no bytes there, or has gone since it was found.
+async fn fetch_shared(call: &Call, span: Span) -> S3Result<Option<(Object, Bytes)>> {
+    let (object, _) = fetch(call, None).await?;
+    let Some(first) = object.pieces(span.within(object.size())).next() else { return Ok(None) };
+    Ok(call.node.piece(call.shard, first, true).await.ok().map(|first| (object, first)))
 }
 
 struct Conditions {

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::apply::{Applied, Machine};
-pub use self::query::{Answer, Listed, Listing, Page, Query, Span, View};
+pub use self::query::{Answer, Listed, Listing, Page, Piece, Query, Span, View};
 
 /// Every chunk of a blob but its last has this size.
 pub const CHUNK_BYTES: u64 = 1 << 20;

@@ -40,7 +40,7 @@ pub enum Span {
 }
 
 /// A range within one chunk.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Piece {
     blob: Id,
     number: u32,

@@ -50,6 +50,24 @@ async fn a_repeated_put_is_stored_once_and_still_takes_effect() {
     }
 }
 
+#[tokio::test]
+async fn an_object_that_many_ask_for_is_never_served_once_it_is_replaced_or_deleted() {
+    let cluster = Cluster::up("--shards 1").await;
+    let clients = [1, 2, 3].map(|node| cluster.client(node));
+    for (round, length) in [3 << 20, 3 << 20, 300_000, 10, 0, 1 << 20].into_iter().enumerate() {
+        let body = noise(round, length);
+        clients[round % 3].put(&"root".into(), body.clone().into()).await.unwrap();
+        for _ in 0..2 {
+            let gets = clients.iter().cycle().take(12).map(|client| get(client, "root"));
+            assert!(join_all(gets).await.into_iter().all(|it| it.unwrap() == Some(body.clone())));
+        }
+    }
+    clients[0].delete(&"root".into()).await.unwrap();
+    for client in &clients {
+        assert!(get(client, "root").await.unwrap().is_none());
+    }
+}
+
 /// A slow disk plays its delay before it writes, so a file that is not yet synced is not yet there.
 #[tokio::test]
 async fn no_copy_of_a_large_put_is_acknowledged_before_a_majority_has_its_file() {
