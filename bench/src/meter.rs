@@ -261,7 +261,8 @@ impl Bucket for Metered {
 
     async fn redeem(&self, errand: &Errand, voucher: &str) -> Result<Redemption, Failure> {
         self.meter.count(&errand.key, if errand.access == Access::Read { READ } else { WRITE }, 0);
-        self.inner.redeem(errand, voucher).await
+        let kind = kind("voucher", &errand.key);
+        self.meter.time(kind, 0, |_| 0, self.inner.redeem(errand, voucher)).await
     }
 
     fn is_remote(&self) -> bool {
