@@ -23,6 +23,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [two-round-transactions.md](two-round-transactions.md): transactions that read nothing first, proposals that name one part, and the collapses that a cap had hidden.
 - [open-parts.md](open-parts.md): how writes take their versions ahead of undecided transactions, and what that costs transactions and readers.
 - [closing-parts.md](closing-parts.md): the same by default, with parts that are closed by a message, so that a verdict implies a final place.
+- [staged-rows.md](staged-rows.md): a transaction's rows go straight to its tables' relays, and its coordinator gets only their names.
 - [overload.md](overload.md): why 5,000 writers collapsed the lake, and the twelve changes against it.
 - [bounded-memory.md](bounded-memory.md): why servers' memory grew, and thirty minutes in which it did not.
 - [reactions-to-overload.md](reactions-to-overload.md): stalled puts, a slower store, a full link and a full store.

@@ -49,10 +49,11 @@ struct Job<'a, 'b> {
 
 impl Writer {
     /// Waits for a turn, and gives the work of coordinating another process's transaction in it.
+    /// That has no ending if the transaction is hollow, and its first attempt fails.
     pub async fn take_turn_to_coordinate(
         &self,
         txn: Transaction,
-    ) -> impl Future<Output = Result<Ending>> + use<> {
+    ) -> impl Future<Output = Result<Option<Ending>>> + use<> {
         let (writer, turn) = (self.clone(), self.0.turns.window.take().await);
         async move {
             let (began, mut work) = (Instant::now(), pin!(writer.coordinate(&txn)));
@@ -111,16 +112,20 @@ impl Writer {
     ///
     /// Two relays that both went on coordinating would cross each other again and again. So after an
     /// abort it is offered to the lake log's relay, which makes an attempt before it offers it on.
-    async fn coordinate(&self, txn: &Transaction) -> Result<Ending> {
+    async fn coordinate(&self, txn: &Transaction) -> Result<Option<Ending>> {
         let (mut attempt, delivery) = (0, &Delivery::default());
         let may_open = self.should_open() && txn.naming.is_none();
         let job = Job { txn, inspection: Checks::NONE, delivery, is_brief: true, may_open };
         loop {
             let (mut ending, was_placed) = self.try_once(job, &mut attempt).await?;
+            if ending.is_none() && txn.is_hollow() {
+                // Only its writer has the rows for another.
+                return Ok(None);
+            }
             if ending.is_none() && was_placed && self.options().is_server {
                 ending = self.offer(job).await?;
             }
-            if let Some(ending) = ending {
+            if ending.is_some() {
                 return Ok(ending);
             }
         }

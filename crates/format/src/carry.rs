@@ -108,6 +108,10 @@ impl DataFile {
         if let Within::Request(content) = self.within.as_deref()? { Some(&content.0) } else { None }
     }
 
+    fn is_hollow(&self) -> bool {
+        self.bytes > 0 && self.enclosed().is_some_and(Bytes::is_empty)
+    }
+
     /// Its place, if it was committed within a shared object.
     pub fn place(&self) -> Option<&Place> {
         if let Within::Shared(place) = self.within.as_deref()? { Some(place) } else { None }
@@ -175,6 +179,34 @@ impl Change {
     /// Their length.
     pub fn enclosed_bytes(&self) -> u64 {
         self.enclosed().map(|content| content.len() as u64).sum()
+    }
+
+    /// Takes out the bytes of the files that it encloses, which are to reach its committer another way.
+    pub fn hollow_out(&mut self) -> Vec<(FileName, Content)> {
+        let take = |file: &mut DataFile| {
+            let (Location::Own(name), content) = (&file.location, file.enclosed()?.clone()) else {
+                return None;
+            };
+            file.within = Some(Arc::new(Within::Request(Content(Bytes::new()))));
+            Some((*name, Content(content)))
+        };
+        self.add.iter_mut().filter_map(take).collect()
+    }
+
+    /// Whether the bytes of some file have been taken out. It cannot be accepted until they are back.
+    pub fn is_hollow(&self) -> bool {
+        self.add.iter().any(DataFile::is_hollow)
+    }
+
+    /// Puts back those that can be found.
+    pub fn fill(&mut self, mut find: impl FnMut(FileName) -> Option<Content>) {
+        for file in self.add.iter_mut().filter(|file| file.is_hollow()) {
+            if let Location::Own(name) = file.location
+                && let Some(content) = find(name)
+            {
+                file.within = Some(Arc::new(Within::Request(content)));
+            }
+        }
     }
 
     /// Only a committer gives a new file a place, and only in a table that exists.

@@ -201,6 +201,8 @@ pub enum Answer {
     Placed(Ticket),
     /// The part is saved and open, in a table that gains about so many commits a second.
     Open(u32),
+    /// This copy of the part came without the bytes of its files, and had no effect.
+    Hollow,
     /// Attempts up to this one are aborted, and a later one may be made.
     Aborted(u32),
     /// The transaction's verdict.

@@ -24,6 +24,11 @@ pub struct Transaction {
 }
 
 impl Transaction {
+    /// Whether one of its changes [is hollow](crate::Change::is_hollow).
+    pub fn is_hollow(&self) -> bool {
+        self.writes.iter().any(|(_, it, _)| matches!(it, Action::Change(it) if it.is_hollow()))
+    }
+
     /// The request for one of its `writes`.
     pub fn write(&self, action: Action, basis: Option<Basis>, part: Option<Part>) -> Write {
         let (after, features) = (self.after, self.features);

@@ -496,7 +496,7 @@ impl Station {
         self.start(async move {
             let ending = tokio::select! {
                 biased;
-                ending = writer.take_turn_to_coordinate(txn).flatten() => ending.ok(),
+                ending = writer.take_turn_to_coordinate(txn).flatten() => ending.ok().flatten(),
                 () = writer.closing().then(|()| sleep(LAST_CHANCE)) => None,
             };
             Done::Coordination(id, ending)

@@ -31,6 +31,7 @@ impl Call {
                 Priority::Commit
             }
             Self::Submit { request: Request::Coordinate(_), forwarded: false, .. }
+            | Self::Stage(..)
             | Self::Prove(_)
             | Self::Debut(_) => Priority::Commit,
             Self::Read(read) if read.is_for_writer() => Priority::Commit,

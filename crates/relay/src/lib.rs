@@ -31,6 +31,7 @@ mod roster;
 mod route;
 mod server;
 mod sharing;
+mod staging;
 mod trials;
 mod warm;
 
@@ -40,7 +41,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use ledgerline_format::codec;
-use ledgerline_format::{Answer, LogId, Request, Time};
+use ledgerline_format::{Answer, Content, FileName, LogId, Request, TableId, Time};
 use serde::{Deserialize, Serialize};
 
 use self::known::Relays;
@@ -138,6 +139,8 @@ enum Call {
     Read(Read),
     /// Which verdicts have these parts got? Relays ask so, for their readers.
     Inquire(Inquiry),
+    /// Hold these files for a part that is about to come.
+    Stage(TableId, Vec<(FileName, Content)>),
     /// `forwarded` is set by a relay, so that two which disagree do not pass a request to and fro.
     Submit {
         log: LogId,
@@ -162,6 +165,7 @@ impl Call {
                 txn.writes.iter().map(|(table, ..)| (*table).into()).chain([LogId::Lake]).collect()
             }
             Self::Submit { log, .. } => vec![*log],
+            Self::Stage(table, _) => vec![(*table).into()],
             Self::Busiest | Self::Joined | Self::Inquire(_) => vec![LogId::Lake],
             _ => Vec::new(),
         }

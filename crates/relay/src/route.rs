@@ -91,6 +91,13 @@ impl Route for Router {
             return by_bucket().await;
         }
         self.check_room(log, &call, from.options().timeout).await?;
+        if let (Request::Coordinate(txn), Some(relays), false) = (&request, &self.relays, forwarded)
+        {
+            let staged = relays.coordinate_staged(from, txn, self.via != Via::Relay, delivery);
+            if let ending @ Some(_) = Box::pin(staged).await {
+                return Ok(Answer::Coordinated(ending));
+            }
+        }
         let mut stay = FIRST_STAY;
         loop {
             match self.insist(log, &call, delivery).await? {

@@ -17,6 +17,7 @@ use super::membership::Membership;
 use super::own_writes::Stalls;
 use super::reads::Reads;
 use super::rights::{CallerKey, Rights};
+use super::staging::Staged;
 use super::{Call, Member, Network, Place, Relays, Reply};
 use crate::{Router, Via};
 
@@ -40,6 +41,7 @@ pub struct Relay {
     admission: Admission,
     intake: Intake,
     closer: Closer,
+    staged: Staged,
     pub(crate) reads: Arc<Reads>,
 }
 
@@ -78,6 +80,7 @@ impl Relay {
             traffic: Traffic::new(),
             intake: Intake::new(),
             closer: Closer::default(),
+            staged: Staged::default(),
         }
     }
 
@@ -217,6 +220,10 @@ impl Relay {
             Call::Close(..) | Call::Read(_) | Call::Prove(_) | Call::Debut(_) => {
                 return self.answer_anyone(None, Some(call)).await;
             }
+            Call::Stage(table, files) => match self.staged.hold(table, files) {
+                true => Reply::Ready,
+                false => Reply::Busy,
+            },
             Call::Inquire(inquiry) => Reply::Rulings(self.reads.rule(inquiry).await?),
             Call::Submit { log, request, forwarded, .. } => {
                 self.submit(log, request, forwarded, place).await?
@@ -228,12 +235,13 @@ impl Relay {
     async fn submit(
         &self,
         log: LogId,
-        request: Request,
+        mut request: Request,
         forwarded: bool,
         place: Place,
     ) -> Result<Reply> {
         let writer = &self.writer;
         self.traffic.note(log, &request);
+        self.staged.fill(log, &mut request);
         if let Request::Coordinate(Transaction { id, .. }) | Request::Write(Write { id, .. }) =
             &request
         {
@@ -284,10 +292,11 @@ impl Relay {
         // A writer may have given up on that relay too soon.
         if !forwarded
             && self.relays.owner(LogId::Lake).await.is_some()
-            && let ended @ Answer::Coordinated(Some(_)) =
+            && let Answer::Coordinated(ending) =
                 self.writer.submit(LogId::Lake, Request::Coordinate(txn.clone()), delivery).await?
+            && (ending.is_some() || txn.is_hollow())
         {
-            return Ok(ended);
+            return Ok(Answer::Coordinated(ending));
         }
         Box::pin(join(self.writer.recheck_logs(&txn), self.prove_parts(&txn))).await.0?;
         // From here on, a part may be placed.
@@ -299,6 +308,6 @@ impl Relay {
             work.await
         });
         let stopped = |_| Error::Unavailable("the relay is stopping".to_owned());
-        Ok(Answer::Coordinated(Some(ending.await.map_err(stopped)??)))
+        Ok(Answer::Coordinated(ending.await.map_err(stopped)??))
     }
 }

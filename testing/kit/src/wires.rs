@@ -38,6 +38,8 @@ pub struct Wires {
     pub queue: Mutex<Duration>,
     pub pings: AtomicU64,
     pub calls: AtomicU64,
+    /// The length of those calls.
+    pub bytes: AtomicU64,
     /// The calls that need no grant: reads, and proofs.
     pub reads: AtomicU64,
 }
@@ -152,6 +154,7 @@ impl Network for Wires {
 
     async fn call(&self, to: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
         self.calls.fetch_add(1, Ordering::Relaxed);
+        self.bytes.fetch_add(call.len() as u64, Ordering::Relaxed);
         if call.len() > LARGEST_CALL {
             sleep(Duration::from_secs(1)).await;
             return Err(Unreachable { reason: "too large".to_owned(), may_have_arrived: true });

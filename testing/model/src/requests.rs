@@ -110,6 +110,7 @@ impl Requests {
             Answer::Aborted(_) => Some(Heard::NotSaved),
             Answer::Placed(_)
             | Answer::Open(_)
+            | Answer::Hollow
             | Answer::Decided(_)
             | Answer::Unvouched
             | Answer::Coordinated(_) => None,

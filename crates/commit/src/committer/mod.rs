@@ -537,6 +537,9 @@ impl Worker for Committer {
         if let Request::Coordinate(_) = *waiter.request {
             return waiter.finish(Ok(Answer::Coordinated(None)));
         }
+        if waiter.part().is_some() && waiter.request.change().is_some_and(|it| it.is_hollow()) {
+            return waiter.finish(Ok(Answer::Hollow));
+        }
         if self.waiters.len() >= MOST_WAITERS {
             return waiter.finish(Err(Error::Unavailable("too many commits are waiting".into())));
         }

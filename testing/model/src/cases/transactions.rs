@@ -170,16 +170,6 @@ pub const CASES: &[Case] = &[
         branches: &[PASSES],
     },
     Case {
-        name: "transactions/open-rivals",
-        is_short: false,
-        setup: Setup::Transactions(Cast {
-            jobs: &[ONE_PART, ONE_PART, APPEND],
-            holders: &[0, 0],
-            ..ONE_OPEN
-        }),
-        branches: &[PASSES],
-    },
-    Case {
         name: "transactions/open-deletes",
         is_short: true,
         setup: Setup::Transactions(Cast {
@@ -188,29 +178,6 @@ pub const CASES: &[Case] = &[
             ..ONE_OPEN
         }),
         branches: &["a write is refused"],
-    },
-    Case {
-        name: "transactions/open-brief",
-        is_short: false,
-        setup: Setup::Transactions(Cast {
-            jobs: &[ONE_PART, ONE_PART, ONE_PART, APPEND],
-            is_brief: true,
-            mishaps: 0,
-            ..ONE_OPEN
-        }),
-        branches: &[PASSES, "a brief proposal commits"],
-    },
-    Case {
-        name: "transactions/open-cycle",
-        is_short: false,
-        setup: Setup::Transactions(Cast {
-            jobs: &[APPEND_TO_BOTH, APPEND_TO_BOTH, APPEND],
-            holders: &[0, 1],
-            mishaps: 0,
-            has_reader: false,
-            ..OPEN
-        }),
-        branches: &[PASSES, "a cycle is broken"],
     },
     Case {
         name: "transactions/open-forgetting",

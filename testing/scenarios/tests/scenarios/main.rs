@@ -30,6 +30,7 @@ mod resizing;
 mod rights;
 mod roster;
 mod slow_stores;
+mod staging;
 mod stalled_puts;
 mod summaries;
 mod surges;

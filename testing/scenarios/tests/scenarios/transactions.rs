@@ -137,7 +137,7 @@ async fn transact(
     let (id, after, features) = (me.writer.new_txn().request, Time(0), Features::ALL);
     let txn = Transaction { id, writes: writes.collect(), naming: None, after, features };
     match relay.writer().take_turn_to_coordinate(txn).await.await? {
-        Ending::Saved(marks) => Ok(marks),
+        Some(Ending::Saved(marks)) => Ok(marks),
         other => panic!("{other:?}"),
     }
 }
