@@ -2,14 +2,22 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::time::Duration;
 
-use ledgerline_format::{LogId, Result};
+use futures::future::{OptionFuture, join};
+use ledgerline_format::{Error, LogId, Result};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use super::vouchers::Right;
 use super::{CallerKey, Evidence, Intent, LIFETIME, Nonce, Proof, RENEWED_WITH};
+use crate::sharing::Until;
 use crate::{Relay, Reply};
+
+/// A log that has been written since has no look for lost segments due before its next claim.
+const RESTED: Duration = Duration::from_secs(2);
+/// A grant waits no longer for that look.
+const RECHECKED_WITHIN: Duration = Duration::from_secs(1);
 
 /// Until when each caller may write each log.
 #[derive(Debug, Default)]
@@ -52,43 +60,53 @@ impl Relay {
     pub(crate) fn grant_from_memory(&self, caller: CallerKey, proof: &Proof) -> Option<Reply> {
         let Evidence::Voucher(voucher) = &proof.evidence else { return None };
         self.rights.check_nonces(&proof.nonces).ok()?;
-        self.writer().logs().has_read(proof.log).then_some(())?;
-        self.relays.is_owner(proof.log).then_some(())?;
+        (self.relays.is_owner(proof.log) && self.is_in_use(proof.log)).then_some(())?;
         let left = self.rights.vouchers.left(Right::to_write(proof.log, voucher));
         (left >= RENEWED_WITH).then(|| {
-            self.will_write(proof.intent);
+            self.will_write(proof);
             self.rights.grants.grant(caller, proof.log, Instant::now() + left)
         })
     }
 
+    /// Whether a log is open, and has been written so lately that a commit needs no look first.
+    fn is_in_use(&self, log: LogId) -> bool {
+        let logs = self.writer().logs();
+        let head = logs.has_read(log).then(|| logs.log(log).cached()).flatten();
+        head.is_some_and(|head| logs.objects().now().since(head.state.time) < RESTED)
+    }
+
     /// Judges a proof, and meanwhile makes ready for the commit that is to follow.
     pub(crate) async fn grant(&self, caller: CallerKey, proof: Proof) -> Result<Reply> {
-        let (rights, Proof { log, evidence, intent, nonces }) = (&self.rights, proof);
-        let has_nonce = rights.check_nonces(&nonces);
-        let will_write = has_nonce.is_ok() && self.will_write(intent);
-        if will_write {
-            self.make_ready_for(log).await;
-        }
-        let until = match (evidence, has_nonce) {
-            (Evidence::Voucher(_), Err(refusal)) => Err(*refusal),
-            (Evidence::Voucher(voucher), Ok(())) => {
-                let right = Right::to_write(log, &voucher);
-                let refusal = match rights.vouchers.left(right) {
-                    left if left >= RENEWED_WITH => None,
-                    _ if will_write => rights.vouchers.check(right, &voucher).await?,
-                    _ => Some(Reply::Ready),
-                };
-                refusal.map_or(Ok(Instant::now() + rights.vouchers.left(right)), Err)
-            }
-            (Evidence::None, _) => Err(Reply::Challenge(rights.permits.challenge(caller))),
-            (Evidence::Permit(shown), _) => rights.permits.check(caller, log, shown).await?,
+        let (rights, log) = (&self.rights, proof.log);
+        let has_nonce = rights.check_nonces(&proof.nonces);
+        let will_write = has_nonce.is_ok() && self.will_write(&proof);
+        let judge = async {
+            Ok::<_, Error>(match (proof.evidence, has_nonce) {
+                (Evidence::Voucher(_), Err(refusal)) => Err(*refusal),
+                (Evidence::Voucher(voucher), Ok(())) => {
+                    let right = Right::to_write(log, &voucher);
+                    let refusal = match rights.vouchers.left(right) {
+                        left if left >= RENEWED_WITH => None,
+                        _ if will_write => rights.vouchers.check(right, &voucher).await?,
+                        _ => Some(Reply::Ready),
+                    };
+                    refusal.map_or(Ok(Instant::now() + rights.vouchers.left(right)), Err)
+                }
+                (Evidence::None, _) => Err(Reply::Challenge(rights.permits.challenge(caller))),
+                (Evidence::Permit(shown), _) => rights.permits.check(caller, log, shown).await?,
+            })
         };
+        let ready = OptionFuture::from(will_write.then(|| self.make_ready_for(log)));
+        let until = join(judge, ready).await.0?;
         Ok(until.map_or_else(|refusal| refusal, |until| rights.grants.grant(caller, log, until)))
     }
 
-    /// Counts the caller for the forecast, and says whether it will probably write.
-    fn will_write(&self, intent: Intent) -> bool {
-        intent == Intent::Write || self.rights.forecast.note_newcomer()
+    /// Counts the caller for the forecast, and says whether its put is worth sending. Credentials that
+    /// write are shared with those who do, so their permit is seldom put in vain.
+    fn will_write(&self, proof: &Proof) -> bool {
+        proof.intent == Intent::Write
+            || self.rights.forecast.note_newcomer()
+            || matches!(&proof.evidence, Evidence::Voucher(it) if self.rights.vouchers.has_written(it))
     }
 
     /// A newcomer has begun to write.
@@ -99,7 +117,7 @@ impl Relay {
         Reply::Ready
     }
 
-    /// Opens the log, or else proves this relay's own right to the one that has it, as a coordinator
+    /// Opens the log or looks for its lost segments, or else proves this relay's own right to the one that has it, as a coordinator
     /// must for each part. Nothing is done for an id that may have been made up.
     async fn make_ready_for(&self, log: LogId) {
         let lake = self.writer().logs().lake().cached();
@@ -109,7 +127,15 @@ impl Relay {
         }
         match self.relays.owner(log).await {
             Some(owner) => self.relays.prove_soon(&owner, log, Intent::Write),
-            None => self.reads.open_soon(log),
+            None if self.is_in_use(log) => {}
+            None => {
+                self.reads.open_soon(log);
+                // Its commit would wait for this, and will meet any failure.
+                let (log, recheck) = (self.writer().logs().log(log), &self.rights.rechecks);
+                let Some(needed) = log.cached().map(|head| log.needed(&head)) else { return };
+                let (id, look) = (log.id(), async move { log.recheck_for_claim(needed).await });
+                let _ = timeout(RECHECKED_WITHIN, recheck.run(id, Until::ItEnds, look)).await;
+            }
         }
     }
 

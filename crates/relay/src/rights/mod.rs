@@ -29,6 +29,7 @@ pub(crate) use self::permits::Challenge;
 use self::permits::Permits;
 pub(crate) use self::vouchers::{Door, Voucher};
 use self::vouchers::{Right, Vouchers};
+use crate::sharing::Sharing;
 use crate::{Member, Reply};
 
 /// A right counts for this long after the request that showed it was sent.
@@ -77,6 +78,8 @@ pub(crate) struct Rights {
     pub grants: Grants,
     pub forecast: Forecast,
     pub permits: Permits,
+    /// The looks for lost segments that go beside proofs.
+    rechecks: Sharing<LogId, ()>,
 }
 
 impl Rights {
@@ -86,6 +89,7 @@ impl Rights {
             vouchers: Vouchers::new(objects.clone(), me.clone()),
             grants: Grants::default(),
             forecast: Forecast::new(),
+            rechecks: Sharing::new(1),
             permits: Permits::new(objects.clone(), me.clone()),
         }
     }

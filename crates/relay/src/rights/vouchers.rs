@@ -87,15 +87,15 @@ impl std::fmt::Debug for Voucher {
 
 /// What one credential may do to one log.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Right(Digest, LogId, Access);
+pub(super) struct Right(Digest, Access, LogId);
 
 impl Right {
     pub fn to_read(log: LogId, voucher: &Voucher) -> Self {
-        Self(voucher.tag, log, Access::Read)
+        Self(voucher.tag, Access::Read, log)
     }
 
     pub fn to_write(log: LogId, voucher: &Voucher) -> Self {
-        Self(voucher.tag, log, Access::Write)
+        Self(voucher.tag, Access::Write, log)
     }
 }
 
@@ -138,6 +138,13 @@ impl Vouchers {
         until.map_or(Duration::ZERO, |until| until - Instant::now())
     }
 
+    /// Whether these credentials have lately been shown to write any log.
+    pub(super) fn has_written(&self, voucher: &Voucher) -> bool {
+        let (first, rights) =
+            (Right::to_write(LogId::Lake, voucher), self.shared.good_until.lock());
+        rights.range(first..).next().is_some_and(|(right, _)| right.0 == voucher.tag)
+    }
+
     /// The refusal to give a reader, unless it may read the log. A right that is running out is
     /// renewed in the background.
     pub async fn check_reader(&self, log: LogId, voucher: &Voucher) -> Result<Option<Reply>> {
@@ -154,7 +161,7 @@ impl Vouchers {
     /// by itself.
     pub(super) async fn check(
         &self,
-        right @ Right(_, log, access): Right,
+        right @ Right(_, access, log): Right,
         voucher: &Voucher,
     ) -> Result<Option<Reply>> {
         let errand = voucher.errand(&self.shared.me, log);
@@ -197,7 +204,7 @@ impl Shared {
         let sent = Instant::now();
         let redeem = || self.objects.redeem(&errand, &request, Hedging::Prompt);
         // The caller has the same ways on as after a refusal.
-        let redemption = self.lapses[errand.access as usize].bound(right.1, redeem).await;
+        let redemption = self.lapses[errand.access as usize].bound(right.2, redeem).await;
         let redemption = redemption.transpose()?.unwrap_or(Redemption::Refused);
         if redemption == Redemption::Granted {
             self.good_until.lock().insert(right, sent + LIFETIME);

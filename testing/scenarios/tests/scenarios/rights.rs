@@ -62,6 +62,18 @@ async fn with_new_credentials_a_first_read_is_two_rounds_an_append_three_and_a_t
     assert_eq!(rounds(&world, async |me| me.append(&tables).await.unwrap()).await, 4);
 }
 
+#[tokio::test(start_paused = true)]
+async fn after_a_rest_a_first_append_is_still_three_rounds_if_its_credentials_have_written() {
+    let (mut world, tables) = even_lake().await;
+    sleep(SECOND * 300).await;
+    world.faults.credential = Some(7);
+    world.newcomer().append(&tables[1..]).await.unwrap();
+    for table in &tables[1..] {
+        world.newcomer().append(&[*table]).await.unwrap();
+    }
+    assert_eq!(rounds(&world, open_and_append).await, 3);
+}
+
 #[test]
 fn proofs_follow_credentials_and_not_handles() {
     meets_its_limit_on_every_seed(async |seed| {
