@@ -1,22 +1,61 @@
 # Rights to single tables through a relay
 
-A relay reads and writes with its own credentials. Its callers proved only that they could write one object under `lake/` within the hour, or read one within the minute.
-So a narrow policy or a revocation meant little. The relay cannot ask the bucket what a caller may do, so the caller has to do something there. Only the chosen option was built.
+A relay reads and writes with its own credentials, and cannot ask the bucket what a caller may do. [The spec](../spec/commits.md#rights) has what was built.
 
-| Option | Trouble |
+## The first answer, and what it cost
+
+At first callers proved only that they could write one object under `lake/` within the hour, or read one within the minute. So a narrow policy or a revocation meant little.
+The mend was a *permit* that a writer put in each log's folder, and a *watchword* that a reader got from there. The *pass*, the roster's nonce and the relay's *echo* all stayed, which made five proofs.
+A new handle's append then took seven or eight rounds of the store. First calls are 7% of a 20 s `storm` and 43% of `corvid`, so they are the p99: it doubled, and [`tenfold-lake` collapsed](bugs/new-handles-overload-relays.md).
+
+Presigned requests were turned down then, because the relay would fetch addresses that callers choose. That was a wrong guess: the relay can build the address itself.
+
+## One proof
+
+A prototype made the requests of vouchers with the relay's own key, and enforced nothing. These are appends' p99s in ms, from one run each of 20 s on 32 quiet cores. They are not figures of the code that was kept.
+
+| | Five proofs | A credential for each handle | One for all | No proof |
+|---|--:|--:|--:|--:|
+| `storm` | 379 | 167 | 121 | 156 |
+| `corvid` | 428 | 214 | 180 | 178 |
+| `tenfold-lake` | 8,000 | 497 | 333 | 357 |
+
+`scenarios/rights.rs` and `thin.rs` count rounds and requests in simulated time, for a log that its relay has open.
+
+| A new handle's | Before | Now | By which change |
+|---|---|---|---|
+| Read | 4 to 6 rounds; 7 requests of its own | 2; 2 | The voucher goes beside the look, and no echo follows |
+| Append | 7 or 8 rounds | 3 | The permit is put while the table opens |
+| Append to a quiet table, with the relay's requests | 25 requests | 16 at most | The same |
+| Append after the table has rested | | 3, from 5 | One round as credentials that have written need no forecast, and one as the look for lost segments goes beside the put |
+| Transaction of tables whose ids it has | Up to 9 rounds | 4 | The coordinator proves its own rights beside its caller's |
+
+| Choice | Why, and what lost |
 |---|---|
-| Shorter passes | One pass still opens every table |
-| A pass at a random place under `tables/`, to prove a wildcard | A policy that denies one table is passed over |
-| The caller sends a presigned request | The relay would fetch addresses that callers choose, and folders have none |
-| Enclose no rows in replies | Bounds of values and columns still leak |
-| **A permit and a watchword in each log's own folder, for a minute** | Requests for each pair of a caller and a log |
+| A real put, of which only success counts | A put-if-absent that fails with 412 would leave nothing behind, but no maker promises that 403 comes first |
+| A get of the bookmark | A 404 goes to anyone who may list. An object made for the purpose would cost a put for each table, and three rounds where it is missing |
+| A tag from the caller's secret | Rounding the date would give all handles the same bytes, but `object_store` signs only for now. The salt is there because a permit's name is public |
+| A writer's proof is a call of its own | I first had it ride with the commit. But a commit that has been sent may be replayed, so a refusal would have left its outcome unknown, and strangers could have made the relay hold their calls. It costs one trip to the relay, which mostly overlaps the opening |
+| A challenge for writers that cannot sign | Their permits were dated by the store, which needed a rule for wrong clocks. A name that nobody could foresee needs no date |
+| Relays prove their rights to each other | To trust the roster would make the right to write it a right to every table |
+| No shortcut for a caller with the relay's own key | It would be sound, but a second rule, and the benchmark would then time no proof at all |
+| Google's callers do not sign | A machine's own identity has no key, and nothing here can test a signature. They read the bucket, which is slower than before |
 
-A minute is short enough for a store node's wrong clock to matter. So a proof holds random bytes, and one that has changed since the relay last read it is no older than that reading, by the relay's monotonic clock.
-A date that is wrong then costs a second try, and the same bytes never get a second minute.
+## What the first version missed
 
-Relays prove their rights to each other as writers do. To trust the roster instead would have made the right to write it a right to every table by one more way.
+- **Tenants.** Ceph gives each tenant its own names for buckets. So a reader with an account in another tenant could have every voucher succeed, in a bucket of its own. Now the relay gets the permit back, with bytes that it chose, and compares a reader's get with its own.
+  That adds a round to a write's proof, and a get to a read's. To remember a key as native was unsound, as its holder can race the bytes into a table that it may write. Amazon, Azure, MinIO and our store have one name for all, and skip this.
+  What remains there: whoever copied a log's bookmark or first segment in the very second that it was written keeps the right to read for as long as that object lasts.
+- **A proxy that signs anew** would make every voucher pass. So a relay first has its store refuse a wrong signature.
+- **A stall of all tables' puts sent writers to the bucket,** since their proofs were held against a put under `lake/`. That was always so, but the simulated network had no permits. A writer now leaves only if a put beside the log's segments succeeds, and a last try of its permit fails.
 
-The pass stays, to decide who may make a relay hold a large call. It grants no commit.
+## What was not won back
+
+A transaction after a rest still takes up to 4.5 round trips, where it once took 2.5. Those are not proofs, but [looks for lost segments](bugs/commits-on-a-lost-segment.md), which must end before a claim. The tables' looks could go beside the lake's, for 3.5.
+
+Without the echo, a copy in another store with the same endpoint, bucket, prefix and secret passes for its original until its nonces run out. Only an object written after the call can tell them apart, which is a put and a get on every first call. Dates would not do, as a clone of the disks keeps them.
+
+A log that is cold in its relay takes three rounds to open, and its first claim a read of the floor.
 
 ## The lake log's inbox
 

@@ -123,7 +123,7 @@ fn is_data(key: &str) -> bool {
 }
 
 fn is_proof(key: &str) -> bool {
-    key.contains("/permits/") || key.contains("/passes/")
+    key.contains("/permits/")
 }
 
 /// The running total of all the buckets that it wraps.
@@ -263,6 +263,10 @@ impl Bucket for Metered {
         self.meter.count(&errand.key, if errand.access == Access::Read { READ } else { WRITE }, 0);
         let kind = kind("voucher", &errand.key);
         self.meter.time(kind, 0, |_| 0, self.inner.redeem(errand, voucher)).await
+    }
+
+    fn has_global_name(&self) -> bool {
+        self.inner.has_global_name()
     }
 
     fn is_remote(&self) -> bool {

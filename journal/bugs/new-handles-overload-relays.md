@@ -20,6 +20,6 @@ The runs were of `ledgerline-bench run tenfold-lake --duration 30 --allow-misses
 | The same, where a read waits 15 s, and gives up on no proof or first ping | 1.3; 16.3 | 0; 275 | 1,968; 3,587 |
 | All three, where a read that times out is refused if its relay was busy meanwhile | 3.3 | 0 | 9,908 |
 
-Proofs are not shared between handles, since the benchmark's stand for separate people.
+[One signed request](../relay-rights.md#one-proof) has since replaced those proofs, and handles with one credential share it.
 
 **Test.** Only the benchmark shows it.

@@ -44,3 +44,6 @@ Under faults, the judge of open parts still does not ask which fault explains a 
 | `relayed_reads.rs`, and two mutants of echoes | The rule that spared an echo is gone. The simulation no longer waits 31 s before it reads a copy, which is stricter |
 | `tables/transactions.rs` | Two tests demanded that a transaction on a stale handle is saved, and now demand one refusal. They are as strict, but of [a weaker promise](../../spec/conflicts.md#changes-of-definition) |
 | The store's harsh profile | It now asks for a 503 at other keys during a burst, and no longer at the burst's own. That still shows one allowance for the bucket |
+| `thin.rs`, `relayed_reads.rs`, since vouchers | A cold read's four requests and a cold append's 16 are back. The test of echoes went with them, and one mutant of vouchers replaces their two |
+| `relay/tests/rights.rs`, `http.rs`, `sessions.rs`, `outcomes.rs` | A policy is now given with `deny`, which vouchers obey too. The test of older releases' calls is gone. A table that must gain nothing may gain permits, which the simulated network used to leave out |
+| The outside case of a subscriber that may read only the roster | Its gateway found the reader's key only in `Authorization`. It must look in a presigned query too. `test_rights.py` has the case on Ceph's own policies |

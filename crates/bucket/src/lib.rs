@@ -107,6 +107,12 @@ pub trait Bucket: Debug + Send + Sync + 'static {
         Ok(Redemption::Foreign)
     }
 
+    /// Whether its address is known to mean the same bucket to every signer. In a store with tenants,
+    /// each can have a bucket of that name.
+    fn has_global_name(&self) -> bool {
+        false
+    }
+
     /// Whether requests cross a network, so that a second copy of one may finish sooner.
     fn is_remote(&self) -> bool {
         true
@@ -165,7 +171,7 @@ pub fn is_plain_key(key: &str) -> bool {
 }
 
 /// What a get returns.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Object {
     /// The object, or the range of it.
     pub bytes: Bytes,

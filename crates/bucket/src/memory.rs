@@ -9,6 +9,7 @@ use bytes::Bytes;
 use ledgerline_format::Time;
 use parking_lot::Mutex;
 
+use crate::voucher::READ_BYTES;
 use crate::{Access, Bucket, Creation, Env, Errand, Failure, Listed, Object, Redemption};
 
 const PAGE: usize = 1000;
@@ -94,24 +95,28 @@ impl Bucket for Memory {
 
     /// Whoever has this bucket may do anything, so a voucher only names its errand.
     async fn sign(&self, errand: &Errand) -> Option<String> {
-        Some(format!("{:016x} {errand:?}", self.address()))
+        let Errand { access, key, purpose, .. } = errand;
+        Some(format!("{:016x} {access:?} {key} {purpose}", self.address()))
     }
 
     async fn redeem(&self, errand: &Errand, voucher: &str) -> Result<Redemption, Failure> {
-        Ok(
-            match (self.sign(errand).await.and_then(|it| voucher.strip_prefix(&it)), errand.access)
-            {
-                (None, _) => Redemption::Foreign,
-                (Some(""), Access::Read) if !self.objects.lock().contains_key(&errand.key) => {
-                    Redemption::Missing
-                }
-                (Some(""), Access::Read) => Redemption::Granted,
-                (Some(""), Access::Write) => {
-                    self.put(&errand.key, Bytes::new()).await.map(|()| Redemption::Granted)?
-                }
-                (Some(_), _) => Redemption::Refused,
+        let rest = self.sign(errand).await.and_then(|it| voucher.strip_prefix(&it));
+        Ok(match (rest, errand.access) {
+            (None, _) => Redemption::Foreign,
+            (Some(""), Access::Read) => match self.get(&errand.key, Some(0..READ_BYTES)).await? {
+                None => Redemption::Missing,
+                found => Redemption::Granted(found),
             },
-        )
+            (Some(""), Access::Write) => {
+                self.put(&errand.key, errand.body.clone()).await?;
+                Redemption::Granted(None)
+            }
+            (Some(_), _) => Redemption::Refused,
+        })
+    }
+
+    fn has_global_name(&self) -> bool {
+        true
     }
 
     fn is_remote(&self) -> bool {

@@ -1,11 +1,18 @@
 //! Requests that one process signs and another sends, so that the store itself judges the signer.
 
+use bytes::Bytes;
+
+use crate::Object;
+
+/// How much of an object a voucher gets. Any object of a log has random bytes by then.
+pub(crate) const READ_BYTES: u64 = 256;
+
 /// What a request does to its object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Access {
-    /// Gets its first byte.
+    /// Gets its start.
     Read,
-    /// Puts it, empty.
+    /// Puts it.
     Write,
 }
 
@@ -19,13 +26,15 @@ pub struct Errand {
     /// Letters and digits that are signed too where the store allows it, so that the voucher serves
     /// nothing else.
     pub purpose: String,
+    /// What a put puts. That is not signed, so the sender chooses it.
+    pub body: Bytes,
 }
 
 /// What the store made of a voucher.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Redemption {
-    /// It carried out the request. Nothing else shows a right.
-    Granted,
+    /// It carried out the request, and gave this to a get. Nothing else shows a right.
+    Granted(Option<Object>),
     /// It has no such object to get.
     Missing,
     /// It refused.

@@ -85,8 +85,14 @@ async fn check_vouchers(uri: &str, forger: Arc<dyn Bucket>) {
         assert_ne!(signer.credential().await.unwrap(), other.credential().await.unwrap());
     }
     signer.put("door", "x".into()).await.unwrap();
-    let errand = |access, key: &str| Errand { access, key: key.into(), purpose: "a1".into() };
+    let errand = |access, key: &str| Errand {
+        access,
+        key: key.into(),
+        purpose: "a1".into(),
+        body: Bytes::new(),
+    };
     let (get, put) = (errand(Access::Read, "door"), errand(Access::Write, "permit"));
+    let put = Errand { body: "word".into(), ..put };
     let judge = async |errand: &Errand, voucher: Option<String>| {
         sender.redeem(errand, &voucher.unwrap()).await.unwrap()
     };
@@ -111,10 +117,11 @@ async fn check_vouchers(uri: &str, forger: Arc<dyn Bucket>) {
         let another = Errand { purpose: "b2".into(), ..get.clone() };
         assert_eq!(judge(&another, signer.sign(&get).await).await, Redemption::Refused);
     }
-    for errand in [&get, &put] {
-        assert_eq!(judge(errand, signer.sign(errand).await).await, Redemption::Granted);
-    }
-    assert!(signer.get("permit", None).await.unwrap().is_some());
+    let door = signer.get("door", None).await.unwrap();
+    assert_eq!(judge(&get, signer.sign(&get).await).await, Redemption::Granted(door));
+    let unsigned_body = signer.sign(&errand(Access::Write, "permit")).await;
+    assert_eq!(judge(&put, unsigned_body).await, Redemption::Granted(None));
+    assert_eq!(signer.get("permit", None).await.unwrap().unwrap().bytes, "word");
 }
 
 async fn refuses_everything(bucket: Arc<dyn Bucket>) {

@@ -14,6 +14,7 @@ from contextlib import AbstractContextManager
 from dataclasses import dataclass
 
 import ledgerline as ll
+import pyarrow.fs
 import pytest
 import requests
 from conftest import SCHEMA, Server, ids, rows
@@ -73,11 +74,18 @@ class Guarded:
         return ll.open(self.lake.uri, via="relay", storage_options=key | options, timeout=20)
 
 
+def new_user(*flags: str) -> str:
+    """Its key's id, which is half of its secret."""
+    user = secrets.token_hex(8)
+    names = ["--uid", user, "--display-name", user, "--access-key", user, "--secret", user * 2]
+    create = ["radosgw-admin", "user", "create", *names, *flags]
+    subprocess.run(create, check=True, capture_output=True)
+    return user
+
+
 @pytest.fixture
 def guarded() -> Iterator[Guarded]:
-    root, user = secrets.token_hex(8), secrets.token_hex(8)
-    names = ["--uid", user, "--display-name", user, "--access-key", user, "--secret", user * 2]
-    subprocess.run(["radosgw-admin", "user", "create", *names], check=True, capture_output=True)
+    root, user = secrets.token_hex(8), new_user()
     uri = f"s3://{os.environ['LEDGERLINE_TEST_BUCKET']}/{root}"
     with ll.open(uri) as lake:
         for name in "open", "shut":
@@ -140,6 +148,40 @@ def test_a_revoked_right_ends_within_a_minute(guarded: Guarded) -> None:
         with denied():
             call()
     assert ids(guarded.lake.table("shut").scan()) == [1, 2]
+
+
+@pytest.mark.ceph
+def test_another_tenants_bucket_of_the_same_name_gives_no_right(guarded: Guarded) -> None:
+    user, bucket = new_user("--tenant", "other"), os.environ["LEDGERLINE_TEST_BUCKET"]
+
+    def files(id: str, secret: str) -> pyarrow.fs.S3FileSystem:
+        where = {"endpoint_override": os.environ["AWS_ENDPOINT_URL"], "region": "us-east-1"}
+        return pyarrow.fs.S3FileSystem(
+            access_key=id, secret_key=secret, allow_bucket_creation=True, **where
+        )
+
+    ours = files(os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"])
+    theirs = files(user, user * 2)
+    theirs.create_dir(bucket)
+    # Within one second, a copy would have its original's dates too.
+    time.sleep(1)
+    for found in ours.get_file_info(
+        pyarrow.fs.FileSelector(f"{bucket}/{guarded.root}", recursive=True)
+    ):
+        if found.is_file:
+            with (
+                ours.open_input_stream(found.path) as old,
+                theirs.open_output_stream(found.path) as new,
+            ):
+                new.write(old.read())
+    guarded.lake.table("shut").append(rows(2))
+    key = {"aws_access_key_id": user, "aws_secret_access_key": user * 2}
+    assert ll.open(guarded.lake.uri, storage_options=key).table("shut").scan().version == 1
+    copy = ll.open(guarded.lake.uri, storage_options=key)
+    with copy.transaction() as tx:
+        for name in "open", "shut":
+            tx.table(name).append(rows(3))
+    assert [ids(it.table("shut").scan()) for it in (copy, guarded.lake)] == [[1, 3], [1, 2]]
 
 
 @pytest.mark.azure

@@ -114,6 +114,10 @@ impl Bucket for Beyond {
         self.1.redeem(errand, voucher).await
     }
 
+    fn has_global_name(&self) -> bool {
+        self.1.has_global_name()
+    }
+
     fn is_remote(&self) -> bool {
         self.1.is_remote()
     }

@@ -13,6 +13,9 @@ use parking_lot::Mutex;
 
 use super::credentials::Renewed;
 
+/// How the stores call themselves in which a bucket's name is the same for everyone.
+const WITHOUT_TENANTS: [&str; 3] = ["AmazonS3", "MinIO", "ledgerline-store"];
+
 /// What replies have told of the store. Clones share it.
 #[derive(Clone, Debug, Default)]
 pub struct Heard(Arc<Mutex<Told>>, Arc<OnceLock<String>>, Arc<OnceLock<Arc<Renewed>>>);
@@ -21,6 +24,7 @@ pub struct Heard(Arc<Mutex<Told>>, Arc<OnceLock<String>>, Arc<OnceLock<Arc<Renew
 struct Told {
     date: Option<Time>,
     is_minio: bool,
+    has_global_names: bool,
 }
 
 impl Heard {
@@ -37,6 +41,11 @@ impl Heard {
     /// The bucket's region, if a request has been refused for naming another.
     pub fn region(&self) -> Option<&str> {
         self.1.get().map(String::as_str)
+    }
+
+    /// Whether the last reply came from a store that is known to have no tenants.
+    pub fn has_global_names(&self) -> bool {
+        self.0.lock().has_global_names
     }
 
     /// Whether any reply came from MinIO.
@@ -72,8 +81,15 @@ impl HttpService for Listening<HttpClient> {
         if let Some(headers) = headers {
             let date = headers.get(http::header::DATE).and_then(parse);
             let is_minio = super::minio::has_sent(headers);
+            let server = headers.get(http::header::SERVER);
+            let has_global_names =
+                server.is_some_and(|it| WITHOUT_TENANTS.iter().any(|name| it == name));
             let mut told = self.1.0.lock();
-            *told = Told { date: date.or(told.date), is_minio: is_minio || told.is_minio };
+            *told = Told {
+                date: date.or(told.date),
+                is_minio: is_minio || told.is_minio,
+                has_global_names,
+            };
         }
         response
     }

@@ -182,6 +182,10 @@ impl Bucket for Cloud {
         self.destination.is_a_cloud
     }
 
+    fn has_global_name(&self) -> bool {
+        self.destination.is_a_cloud || self.heard.has_global_names()
+    }
+
     fn lists_in_order(&self) -> bool {
         !self.is_unsorted()
     }

@@ -67,10 +67,8 @@ impl S3 {
         let asked = range.as_ref().map(|range| format!("bytes={}-{}", range.start, range.end - 1));
         let header = asked.as_deref().map(|asked| ("range", asked));
         let (head, body) = self.send(Method::GET, path, header, Bytes::new()).await?.into_parts();
-        head.extensions.get::<AnObject>().ok_or_else(|| unproven(NO_OBJECT))?;
+        let modified = modified(&head)?;
         let text = |name| head.headers.get(name)?.to_str().ok();
-        let modified = text(LAST_MODIFIED).and_then(|it| DateTime::parse_from_rfc2822(it).ok());
-        let modified = modified.ok_or_else(|| unproven("the object's date cannot be read"))?;
         let lengths = match range {
             None => text(CONTENT_LENGTH).and_then(|it| it.parse().ok()).map(|all| (all, all)),
             Some(_) if head.status != StatusCode::PARTIAL_CONTENT => None,
@@ -79,7 +77,7 @@ impl S3 {
         let bytes = body.bytes().await.map_err(failed)?;
         let lengths = lengths.filter(|(sent, _)| *sent == bytes.len() as u64);
         let (_, all) = lengths.ok_or_else(|| unproven("the reply has not the bytes asked for"))?;
-        Ok((Object { bytes, modified: Time(modified.timestamp_micros()) }, all))
+        Ok((Object { bytes, modified }, all))
     }
 
     pub async fn put(&self, path: &Path, bytes: Bytes, if_absent: bool) -> Result<()> {
@@ -168,6 +166,14 @@ impl S3 {
         };
         known.get_or_insert_with(derive).clone()
     }
+}
+
+/// The date of the object in a reply to a get, unless that is no object of the store.
+pub fn modified(head: &http::response::Parts) -> Result<Time> {
+    head.extensions.get::<AnObject>().ok_or_else(|| unproven(NO_OBJECT))?;
+    let text = head.headers.get(LAST_MODIFIED).and_then(|it| it.to_str().ok());
+    let date = text.and_then(|it| DateTime::parse_from_rfc2822(it).ok());
+    Ok(Time(date.ok_or_else(|| unproven("the object's date cannot be read"))?.timestamp_micros()))
 }
 
 /// The lengths of a part and of its object, if its `Content-Range` says that it is the one asked for.

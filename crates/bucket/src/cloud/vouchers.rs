@@ -6,20 +6,23 @@
 use std::time::Duration;
 
 use aws_lc_rs::digest::{Context, SHA256};
+use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, HOST, RANGE};
 use http::{HeaderName, HeaderValue, Method};
 use object_store::Error;
 use object_store::aws::AmazonS3;
 use object_store::azure::{AzureCredential, MicrosoftAzure};
-use object_store::client::{HttpClient, HttpRequest, HttpRequestBody};
+use object_store::client::{HttpClient, HttpRequest, HttpResponse};
 use object_store::path::Path;
 use object_store::signer::{SignedUrlOptions, Signer};
 use tokio::sync::OnceCell;
 use url::{Position, Url};
 
-use super::triage::{AnObject, failure, is_missing};
-use super::{Cloud, NO_OBJECT};
-use crate::{Access, Errand, Failure, Redemption};
+use super::Cloud;
+use super::s3::modified;
+use super::triage::{failure, is_missing};
+use crate::voucher::READ_BYTES;
+use crate::{Access, Errand, Failure, Object, Redemption};
 
 /// The header that bears an errand's purpose.
 const PURPOSE: HeaderName = HeaderName::from_static("ledgerline-voucher");
@@ -82,7 +85,12 @@ impl Notary {
     /// `object_store` tells its addresses only as it signs them.
     async fn base(&self, root: &str) -> Result<&str, Error> {
         let find = async || {
-            let any = Errand { access: Access::Read, key: "x".to_owned(), purpose: "x".to_owned() };
+            let any = Errand {
+                access: Access::Read,
+                key: "x".to_owned(),
+                purpose: "x".to_owned(),
+                body: Bytes::new(),
+            };
             let url = self.sign(root, &any).await?;
             Ok::<_, Error>(url[..Position::AfterPath].trim_end_matches('x').to_owned())
         };
@@ -135,7 +143,7 @@ impl Notary {
     ) -> Result<Redemption, Failure> {
         let exchange = async {
             let (base, mut request) =
-                (self.base(root).await?, HttpRequest::new(HttpRequestBody::empty()));
+                (self.base(root).await?, HttpRequest::new(errand.body.clone().into()));
             let uri = format!("{base}{}?{query}", errand.key);
             (*request.method_mut(), *request.uri_mut()) =
                 (method(errand), uri.try_into().map_err(failed)?);
@@ -145,22 +153,21 @@ impl Notary {
                 headers.insert(HOST, host.parse().map_err(failed)?);
             }
             match errand.access {
-                Access::Read => headers.insert(RANGE, HeaderValue::from_static("bytes=0-0")),
-                Access::Write => headers.insert(CONTENT_LENGTH, 0.into()),
+                Access::Read => headers
+                    .insert(RANGE, format!("bytes=0-{}", READ_BYTES - 1).parse().map_err(failed)?),
+                Access::Write => headers.insert(CONTENT_LENGTH, errand.body.len().into()),
             };
             if matches!((&self.provider, errand.access), (Provider::Azure(..), Access::Write)) {
                 headers.insert("x-ms-blob-type", HeaderValue::from_static("BlockBlob"));
             }
-            self.http.execute(request).await.map_err(failed)
+            let reply = self.http.execute(request).await.map_err(failed)?;
+            match errand.access {
+                Access::Read => object(reply).await.map(Some),
+                Access::Write => Ok(None),
+            }
         };
         match exchange.await {
-            Ok(reply)
-                if errand.access == Access::Read
-                    && reply.extensions().get::<AnObject>().is_none() =>
-            {
-                Err(Failure::Transient(NO_OBJECT.to_owned()))
-            }
-            Ok(_) => Ok(Redemption::Granted),
+            Ok(found) => Ok(Redemption::Granted(found)),
             Err(error) if is_missing(&error) => Ok(Redemption::Missing),
             // That is an answer, and says nothing of the endpoint or of the sender's own rights.
             Err(error) => match failure(error) {
@@ -233,6 +240,11 @@ impl Cloud {
         }
         None
     }
+}
+
+async fn object(reply: HttpResponse) -> Result<Object, Error> {
+    let (head, body) = reply.into_parts();
+    Ok(Object { modified: modified(&head)?, bytes: body.bytes().await.map_err(failed)? })
 }
 
 fn method(errand: &Errand) -> Method {

@@ -9,6 +9,7 @@ mod planning;
 mod prepare;
 mod presence;
 mod upgrades;
+mod vouchers;
 mod waiting;
 mod witnesses;
 
@@ -36,9 +37,7 @@ use crate::budget::Budget;
 use crate::clock::Clock;
 use crate::places::Priority;
 use crate::race::{Plan, race};
-use crate::{
-    Access, Bucket, Cause, Env, Errand, Failure, ListStep, Listed, Object, ReadLimiter, Redemption,
-};
+use crate::{Bucket, Cause, Env, Failure, ListStep, Listed, Object, ReadLimiter};
 
 /// A store that has refused a request for this long means it. A shorter refusal may come from one
 /// node whose clock is wrong, from a token that is being renewed, or from a throttled key service.
@@ -294,30 +293,6 @@ impl Objects {
             async move { bucket.put(&key, bytes).await }
         };
         Ok(self.race_to_write(key, bytes.len(), plan, attempt).await?)
-    }
-
-    /// As [`Bucket::redeem`]. A refusal is believed at once, since the signer has other ways.
-    pub async fn redeem(
-        &self,
-        errand: &Errand,
-        voucher: &str,
-        hedging: Hedging,
-    ) -> Result<Redemption> {
-        let plan = match errand.access {
-            Access::Read => self.plan(&self.reads, &errand.key, self.affordable(hedging), 0),
-            Access::Write => self.plan(&self.writes, &errand.key, hedging, 0),
-        };
-        let attempt = || {
-            let (bucket, errand, voucher) =
-                (self.bucket.clone(), errand.clone(), voucher.to_owned());
-            async move {
-                match bucket.redeem(&errand, &voucher).await {
-                    Err(Failure::Rejected(_)) => Ok(Redemption::Refused),
-                    answer => answer,
-                }
-            }
-        };
-        Ok(self.race(&errand.key, plan, attempt).await?)
     }
 
     /// Deletes objects.

@@ -36,6 +36,8 @@ pub struct Faults {
     pub ignores_conditions: bool,
     /// Whether its credentials are of a kind that signs no voucher.
     pub cannot_sign: bool,
+    /// Whether its name might mean another bucket to another signer.
+    pub has_tenants: bool,
     /// Wrappers with the same number have the same credentials. By default each has its own.
     pub credential: Option<u64>,
 }
@@ -365,6 +367,10 @@ impl Bucket for Faulty {
         let (inner, owned, voucher) = (self.inner.clone(), errand.clone(), voucher.to_owned());
         let effect = async move { inner.redeem(&owned, &voucher).await };
         self.send((errand.access.into(), &errand.key, 0), None, effect).await
+    }
+
+    fn has_global_name(&self) -> bool {
+        !self.faults.lock().has_tenants && self.inner.has_global_name()
     }
 
     /// With no latency there is no hedging, which keeps request counts exact.

@@ -10,6 +10,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use ledgerline_bucket::{Access, Bucket, Errand, Hedging, Objects, Redemption};
 use ledgerline_format::{LogId, Result, layout};
@@ -74,7 +75,7 @@ impl Voucher {
             Door::FirstSegment => (Access::Read, layout::segment(log, 1)),
             Door::Permit => (Access::Write, layout::permit(log, &name)),
         };
-        Errand { access, key, purpose: hex::encode(name) }
+        Errand { access, key, purpose: hex::encode(name), body: Bytes::new() }
     }
 }
 
@@ -178,8 +179,8 @@ impl Vouchers {
             (redemption, _) => redemption,
         };
         Ok(match redemption {
-            Redemption::Granted if !self.left(right).is_zero() => None,
-            Redemption::Granted => Some(Reply::Busy),
+            Redemption::Granted(_) if !self.left(right).is_zero() => None,
+            Redemption::Granted(_) => Some(Reply::Busy),
             Redemption::Missing => Some(Reply::NoDoor),
             Redemption::Refused => Some(Reply::Unproven),
             Redemption::Foreign => Some(Reply::Foreign),
@@ -206,7 +207,7 @@ impl Shared {
         // The caller has the same ways on as after a refusal.
         let redemption = self.lapses[errand.access as usize].bound(right.2, redeem).await;
         let redemption = redemption.transpose()?.unwrap_or(Redemption::Refused);
-        if redemption == Redemption::Granted {
+        if let Redemption::Granted(_) = redemption {
             self.good_until.lock().insert(right, sent + LIFETIME);
             self.written.lock().extend((errand.access == Access::Write).then_some(errand.key));
         }

@@ -26,7 +26,12 @@ async fn open_and_append(me: &Process) -> u64 {
 
 /// A lake whose every request takes one round, and whose tables its relays have just written.
 async fn even_lake() -> (World, [TableId; 4]) {
+    even_lake_with(Faults::default()).await
+}
+
+async fn even_lake_with(faults: Faults) -> (World, [TableId; 4]) {
     let mut world = World::new(Profile::None, 1).dating_replies();
+    world.faults = faults;
     world.policy.hedge = false;
     world.start_relay("a").await;
     world.start_relay("b").await;
@@ -60,6 +65,12 @@ async fn with_new_credentials_a_first_read_is_two_rounds_an_append_three_and_a_t
     assert_eq!(rounds(&world, version).await, 2);
     let (world, _) = even_lake().await;
     assert_eq!(rounds(&world, async |me| me.append(&tables).await.unwrap()).await, 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_may_have_tenants_costs_a_first_append_one_more_round_and_a_read_none() {
+    let (world, _) = even_lake_with(Faults { has_tenants: true, ..Faults::default() }).await;
+    assert_eq!((rounds(&world, open_and_append).await, rounds(&world, version).await), (4, 2));
 }
 
 #[tokio::test(start_paused = true)]

@@ -404,8 +404,17 @@ impl Bucket for Process {
     }
 
     async fn redeem(&self, errand: &Errand, voucher: &str) -> Result<Redemption, Failure> {
-        self.pass(errand.access.into(), &errand.key, self.world.bucket.redeem(errand, voucher))
-            .await
+        let redeem = self.world.bucket.redeem(errand, voucher);
+        let mut redemption = self.pass(errand.access.into(), &errand.key, redeem).await?;
+        if let Redemption::Granted(Some(object)) = &mut redemption {
+            object.modified.0 += self.reply_error();
+        }
+        Ok(redemption)
+    }
+
+    /// One relay in three takes the store for one that may have tenants.
+    fn has_global_name(&self) -> bool {
+        !self.number.is_multiple_of(3)
     }
 
     fn dates_replies(&self) -> bool {
@@ -445,7 +454,7 @@ impl Brief for () {}
 
 impl Brief for Redemption {
     fn brief(&self) -> &'static str {
-        if *self == Self::Granted { "granted" } else { "not granted" }
+        if matches!(self, Self::Granted(_)) { "granted" } else { "not granted" }
     }
 }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use async_trait::async_trait;
 use bytes::Bytes;
 use ledgerline_bucket::{
-    Access, Bucket, Creation, Env, Errand, Failure, Listed, Memory, Object, Redemption,
+    Bucket, Creation, Env, Errand, Failure, Listed, Memory, Object, Redemption,
 };
 use ledgerline_format::Time;
 use parking_lot::{Mutex, MutexGuard};
@@ -127,9 +127,11 @@ impl Bucket for Store {
     }
 
     async fn redeem(&self, errand: &Errand, voucher: &str) -> Result<Redemption, Failure> {
-        let redemption = self.objects.redeem(errand, voucher).await?;
-        if (errand.access, redemption) == (Access::Write, Redemption::Granted) {
-            self.wrote(&errand.key, Bytes::new());
+        let mut redemption = self.objects.redeem(errand, voucher).await?;
+        match &mut redemption {
+            Redemption::Granted(Some(object)) => self.misdate(&errand.key, &mut object.modified),
+            Redemption::Granted(None) => self.wrote(&errand.key, errand.body.clone()),
+            _ => {}
         }
         Ok(redemption)
     }

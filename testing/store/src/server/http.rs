@@ -191,5 +191,9 @@ fn dated(mut response: Response<s3s::Body>) -> Response<s3s::Body> {
     {
         response.headers_mut().insert(DATE, date);
     }
+    // By this a client knows that, as on Amazon, a bucket's name is the same for every key.
+    response
+        .headers_mut()
+        .insert(hyper::header::SERVER, HeaderValue::from_static("ledgerline-store"));
     response
 }
