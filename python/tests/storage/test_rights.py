@@ -14,7 +14,6 @@ from contextlib import AbstractContextManager
 from dataclasses import dataclass
 
 import ledgerline as ll
-import pyarrow.fs
 import pytest
 import requests
 from conftest import SCHEMA, Server, ids, rows
@@ -31,6 +30,17 @@ def own_permits(relay: Server) -> int:
     """How often a writer has had to put a permit itself."""
     page = requests.get(f"{relay.url}/metrics").text
     return int(re.findall(r"(?m)^ledgerline_relay_own_permits_total (\d+)", page)[0])
+
+
+def request(method: str, path: str, body: bytes = b"", user: str | None = None) -> bytes:
+    """To the bucket, as a user or else as its owner."""
+    owner = "{AWS_ACCESS_KEY_ID}:{AWS_SECRET_ACCESS_KEY}".format_map(os.environ)
+    url = "{AWS_ENDPOINT_URL}/{LEDGERLINE_TEST_BUCKET}".format_map(os.environ) + path
+    curl = ["curl", "-fsS", "-X", method, "--aws-sigv4", "aws:amz:us-east-1:s3", url]
+    curl += ["--user", f"{user}:{user * 2}" if user else owner]
+    curl += ["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+    curl += ["--data-binary", "@-"] if method == "PUT" else []
+    return subprocess.run(curl, input=body, check=True, capture_output=True).stdout
 
 
 def allow(actions: list[str], *keys: str, effect: str = "Allow") -> Statement:
@@ -63,11 +73,7 @@ class Guarded:
         owner = {"Principal": {"AWS": ["arn:aws:iam:::user/test"]}}
         all_.append(allow(GET, f"{self.root}/*") | owner)
         policy = json.dumps({"Version": "2012-10-17", "Statement": all_})
-        url = "{AWS_ENDPOINT_URL}/{LEDGERLINE_TEST_BUCKET}?policy=".format_map(os.environ)
-        key = "{AWS_ACCESS_KEY_ID}:{AWS_SECRET_ACCESS_KEY}".format_map(os.environ)
-        signing = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", key]
-        signing += ["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
-        subprocess.run(["curl", "-fsS", "-X", "PUT", *signing, "-d", policy, url], check=True)
+        request("PUT", "?policy=", policy.encode())
 
     def open(self, **options: str) -> ll.Lake:
         key = {"aws_access_key_id": self.user, "aws_secret_access_key": self.user * 2}
@@ -152,28 +158,12 @@ def test_a_revoked_right_ends_within_a_minute(guarded: Guarded) -> None:
 
 @pytest.mark.ceph
 def test_another_tenants_bucket_of_the_same_name_gives_no_right(guarded: Guarded) -> None:
-    user, bucket = new_user("--tenant", "other"), os.environ["LEDGERLINE_TEST_BUCKET"]
-
-    def files(id: str, secret: str) -> pyarrow.fs.S3FileSystem:
-        where = {"endpoint_override": os.environ["AWS_ENDPOINT_URL"], "region": "us-east-1"}
-        return pyarrow.fs.S3FileSystem(
-            access_key=id, secret_key=secret, allow_bucket_creation=True, **where
-        )
-
-    ours = files(os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"])
-    theirs = files(user, user * 2)
-    theirs.create_dir(bucket)
+    user = new_user("--tenant", "other")
+    request("PUT", "", user=user)
     # Within one second, a copy would have its original's dates too.
     time.sleep(1)
-    for found in ours.get_file_info(
-        pyarrow.fs.FileSelector(f"{bucket}/{guarded.root}", recursive=True)
-    ):
-        if found.is_file:
-            with (
-                ours.open_input_stream(found.path) as old,
-                theirs.open_output_stream(found.path) as new,
-            ):
-                new.write(old.read())
+    for name in re.findall("<Key>(.*?)</Key>", request("GET", f"?prefix={guarded.root}").decode()):
+        request("PUT", f"/{name}", request("GET", f"/{name}"), user)
     guarded.lake.table("shut").append(rows(2))
     key = {"aws_access_key_id": user, "aws_secret_access_key": user * 2}
     assert ll.open(guarded.lake.uri, storage_options=key).table("shut").scan().version == 1
