@@ -35,7 +35,9 @@ A guest may add because one proxy often just replaces another, and because nothi
 **Wrong guess.** To let a guest close its time seemed harmless. But that record would be the replica's alone, and the original could never go on from it, even if nobody else had written to the replica.
 
 **Cost.** A round makes one or two more reads, and a copier one write in its life. If the old endpoint is gone for good, the first delete or expiry needs `--moved`. A replica with appends of its own still ends the backup for its original, which is told so.
-A guest never replaces a staged segment, so it cannot spoil the original's round. From reading, the original's copier can replace those of such a replica just as that saves its round, and that log is then damaged until the replica's check has copied them again.
+A guest never replaces a staged segment, so it cannot spoil the original's round. At first the original's copier could still replace a replica's, just as that saved its round.
+The guess was that the replica's check would copy them again. A test of that race showed otherwise: the table was corrupt in the backup for good, and both copiers failed from then on.
+So guests now stage under keys of their own, and a step says which it means. Put-if-absent for every copier was no way out, since what a replica had staged for a refused round would shut out the original.
 
 **Tests.** `storage/test_backup_replicas.py` has a real replica in a second store.
 

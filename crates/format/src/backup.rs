@@ -17,9 +17,12 @@ pub fn round_key(number: u64) -> String {
     format!("backup/rounds/{number}")
 }
 
+/// Ends the keys that guests stage. A guest may be reading a replica, so no other copier writes these.
+pub const BY_GUEST: &str = ".guest";
+
 /// Where a segment waits until its round is saved.
-pub fn staged_key(log: LogId, position: Position) -> String {
-    format!("{STAGED}{}", layout::segment(log, position))
+pub fn staged_key(log: LogId, position: Position, by_guest: bool) -> String {
+    format!("{STAGED}{}{}", layout::segment(log, position), if by_guest { BY_GUEST } else { "" })
 }
 
 /// A copier's note of how far it has staged a log.
@@ -117,6 +120,16 @@ pub struct Step {
     pub hint: Option<Hint>,
     /// What they call for.
     pub cleaning: Cleaning,
+    /// Whether a guest staged them.
+    #[serde(default)]
+    pub by_guest: bool,
+}
+
+impl Step {
+    /// Where its segment at this position is staged.
+    pub fn staged_key(&self, position: Position) -> String {
+        staged_key(self.log, position, self.by_guest)
+    }
 }
 
 /// How much of a backup's log to look through for what its original has deleted.

@@ -1,6 +1,7 @@
 """A replica with its original's name and dates takes nothing from that one's backup."""
 
 import os
+import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -161,6 +162,41 @@ def test_a_replica_does_not_replace_what_its_original_has_staged(pair: Pair) -> 
     pair.back_up(pair.original)
     assert outcomes == [True]
     assert pair.held() == [[1, 2, 3], [1], [7]]
+
+
+def test_an_original_does_not_replace_what_a_replica_is_about_to_save(pair: Pair) -> None:
+    def is_about_to_save(path: str, others: list[bytes]) -> bool:
+        return path.endswith("lake/endpoints") and staged() != others
+
+    def staged() -> list[bytes]:
+        return sorted(it.read_bytes() for it in pair.vault.glob("backup/staged/tables/*/log/*/*"))
+
+    def fail(method: str, path: str, forward: Callable) -> tuple:
+        if is_about_to_save(path, replicas):
+            return s3_error(403, "AccessDenied")
+        return dated(method, path, forward)
+
+    def interrupt(_: str, path: str, forward: Callable) -> tuple:
+        with one_at_a_time:  # A hedged request must wait too.
+            if not replicas and is_about_to_save(path, []):
+                replicas.extend(staged())
+                try:
+                    pair.back_up(pair.original)
+                except ll.InvalidInputError:
+                    have_both_staged.append(staged() != replicas)
+        return forward()
+
+    one_at_a_time = threading.Lock()
+    replicas: list[bytes] = []
+    have_both_staged: list[bool] = []
+    pair.change(pair.replica, lambda lake: lake.table("shipments").append(rows(4)))
+    pair.change(pair.original, append)
+    pair.hook = fail
+    with gateway(pair.replica["endpoint"], interrupt) as url:
+        pair.back_up(pair.replica | {"endpoint": url})
+    assert have_both_staged == [True]
+    assert pair.held() == [[1, 2, 4], [1], [7]]
+    ll.open(pair.vault).verify()
 
 
 def test_rounds_of_a_replica_that_keeps_up_prove_nothing(pair: Pair, second_store: Options) -> None:

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use ledgerline_bucket::{Creation, Hedging, Objects};
-use ledgerline_format::backup::Cleaning;
-use ledgerline_format::{Action, Error, Operation, Record, Result, State, layout};
+use ledgerline_format::backup::{Cleaning, staged_key};
+use ledgerline_format::{Action, Error, LogId, Operation, Position, Record, Result, State, layout};
 
 use super::{LogCopy, cleaning_after};
 
@@ -23,10 +23,19 @@ impl LogCopy {
     }
 }
 
-/// Stages a segment, unless another lake's is there, which its copier may be about to save.
-pub async fn put_if_alike(backup: &Objects, key: &str, bytes: Bytes) -> Result<bool> {
-    while backup.create(key, bytes.clone()).await? != Creation::Created {
-        if let Some(found) = backup.get(key, None, Hedging::Idle).await? {
+/// Stages a segment, unless another lake's is staged, which its copier may be about to save.
+pub async fn stage_if_alike(
+    backup: &Objects,
+    log: LogId,
+    position: Position,
+    bytes: Bytes,
+) -> Result<bool> {
+    let [known, own] = [false, true].map(|by_guest| staged_key(log, position, by_guest));
+    if backup.get(&known, None, Hedging::Idle).await?.is_some_and(|it| it.bytes != bytes) {
+        return Ok(false);
+    }
+    while backup.create(&own, bytes.clone()).await? != Creation::Created {
+        if let Some(found) = backup.get(&own, None, Hedging::Idle).await? {
             return Ok(found.bytes == bytes);
         }
     }

@@ -23,7 +23,7 @@ use ledgerline_log::{Floors, Head, Log};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use self::guests::{only_adds, put_if_alike};
+use self::guests::{only_adds, stage_if_alike};
 use self::imports::if_it_imports;
 use self::referred::snapshots;
 use super::cut::Cut;
@@ -117,7 +117,9 @@ impl LogCopy {
         let mut imports_at = if_it_imports(&log, newest).await?;
         let mut has_imports = imports_at.is_some()
             || head.tail.commits().iter().any(|commit| imports(&commit.change));
+        // A note tells of what another copier has staged, which no guest's round refers to.
         if resumes
+            && !transfer.is_guest()
             && let Some(noted) =
                 objects.read_advice::<Progress>(&progress_key(id), Hedging::Idle).await?
             && noted.state.position > end
@@ -168,7 +170,16 @@ impl LogCopy {
         let after = after.min(end.position);
         // A first copy has only what was needed when it was made.
         let cleaning = if before.0 == 0 { cleaning.min(Cleaning::Expired) } else { cleaning };
-        (now != before).then_some(Step { log: self.id, floor, after, end, hint, cleaning })
+        let by_guest = self.transfer.is_guest();
+        (now != before).then_some(Step {
+            log: self.id,
+            floor,
+            after,
+            end,
+            hint,
+            cleaning,
+            by_guest,
+        })
     }
 
     fn source(&self) -> Arc<Log> {
@@ -365,10 +376,10 @@ impl LogCopy {
         let (transfer, id, diverged) = (self.transfer.clone(), self.id, self.diverged());
         let put = async |(segment, bytes): (Segment, Bytes)| {
             let _turn = transfer.pace.turn(1, 0).await;
-            let (key, length) = (staged_key(id, segment.position), bytes.len() as u64);
+            let (backup, length) = (transfer.copy.objects(), bytes.len() as u64);
             if !transfer.is_guest() {
-                transfer.copy.objects().put(&key, bytes, Hedging::Idle).await?;
-            } else if !put_if_alike(transfer.copy.objects(), &key, bytes).await? {
+                backup.put(&staged_key(id, segment.position, false), bytes, Hedging::Idle).await?;
+            } else if !stage_if_alike(backup, id, segment.position, bytes).await? {
                 return Err(diverged.clone());
             }
             if !only_closes(&segment) {

@@ -84,7 +84,10 @@ impl Copier {
             }
             self.origin = Origin::of(&self.transfer).await?;
             let standing = self.origin.standing(&self.transfer, &last)?;
-            *self.transfer.standing.lock() = standing;
+            if std::mem::replace(&mut *self.transfer.standing.lock(), standing) != standing {
+                // What it has staged lies under other keys.
+                self.base = None;
+            }
             let writes = closer.is_some();
             if writes {
                 self.origin.meet_others(&self.transfer, true).await?;

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledgerline_cleanup::{purge_from_backup, table_folders};
-use ledgerline_format::backup::STAGED;
+use ledgerline_format::backup::{BY_GUEST, STAGED};
 use ledgerline_format::{Catalog, LogId, Result, TableId, layout};
 use tokio::time::Instant;
 
@@ -72,7 +72,8 @@ impl Copier {
             let log = self.logs.get(&table.map_or(LogId::Lake, LogId::from));
             table.is_some_and(|table| purged.contains(&table))
                 || log.is_some_and(|it| {
-                    layout::segment_at(key).is_none_or(|(_, at)| at <= it.saved())
+                    layout::segment_at(key.trim_end_matches(BY_GUEST))
+                        .is_none_or(|(_, at)| at <= it.saved())
                 })
         };
         self.copy().delete_staged(&is_needless).await

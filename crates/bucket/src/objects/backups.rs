@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::BoxFuture;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline_format::backup::{Flagged, Phase, Round, STAGED, Step, round_key, staged_key};
+use ledgerline_format::backup::{Flagged, Phase, Round, STAGED, Step, round_key};
 use ledgerline_format::{Error, Floor, Hint, LogId, Position, Result, Time, codec, layout};
 use parking_lot::Mutex;
 
@@ -195,9 +195,9 @@ impl Objects {
             let steps = last.as_ref().map_or(&[][..], |(_, round)| &round.steps);
             let step = steps.binary_search_by_key(&log, |it| it.log).ok().map(|at| &steps[at]);
             if segment.is_some()
-                && step.is_some_and(|step| step.after < number && number <= step.end.position)
+                && let Some(step) = step.filter(|it| it.after < number && number <= it.end.position)
                 && let staged @ Some(_) =
-                    self.fetch(&staged_key(log, number), range.clone(), Hedging::Normal).await?
+                    self.fetch(&step.staged_key(number), range.clone(), Hedging::Normal).await?
             {
                 return Ok(staged);
             }
@@ -245,12 +245,12 @@ impl Objects {
         let Step { log, after, end, .. } = *step;
         for first in (after + 1..=end.position).step_by(BATCH) {
             let positions = (first..=end.position).take(BATCH);
-            let keys = Vec::from_iter(positions.clone().map(|at| staged_key(log, at)));
+            let keys = Vec::from_iter(positions.clone().map(|at| step.staged_key(at)));
             // This spares a copier that resumes a get for each segment of a batch that is done.
             if keys.len() < BATCH
                 || self.fetch(&keys[0], Some(0..1), Hedging::Idle).await?.is_some()
             {
-                let moves = Vec::from_iter(positions.map(|at| self.place_segment(log, at, pace)));
+                let moves = Vec::from_iter(positions.map(|at| self.place_segment(step, at, pace)));
                 stream::iter(moves).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
             }
             self.delete_slowly(&keys).await?;
@@ -270,11 +270,11 @@ impl Objects {
         self.put(&layout::bookmark(log), codec::encode(&Flagged::from(end)), Hedging::Idle).await
     }
 
-    async fn place_segment(&self, log: LogId, position: Position, pace: &Pace) -> Result<()> {
+    async fn place_segment(&self, step: &Step, position: Position, pace: &Pace) -> Result<()> {
         let _turn = pace.turn(2, 0).await;
-        if let Some(staged) = self.fetch(&staged_key(log, position), None, Hedging::Idle).await? {
+        if let Some(staged) = self.fetch(&step.staged_key(position), None, Hedging::Idle).await? {
             pace.charge(staged.bytes.len());
-            let key = layout::segment(log, position);
+            let key = layout::segment(step.log, position);
             match self.bucket.is_folder() {
                 // A folder refuses a put-if-absent of a segment that comes before its parent.
                 true => self.put(&key, staged.bytes, Hedging::Idle).await?,
