@@ -1,7 +1,7 @@
 """What the catalog's loads cost, and whether engines' changes of rows land beside a stream.
 
 It uses the store that the AWS_* variables name, and starts a relay, a maintainer and a catalog:
-`ledgerline-bench with-store -- .tools/bin/python bench/engines.py --engines duckdb,trino`.
+`ledgerline-bench with-store -- .tools/bin/python bench/catalog.py --engines duckdb,trino`.
 Trino needs what `make test-engines` installs, and JAVA25_HOME. Every answer is checked.
 """
 
