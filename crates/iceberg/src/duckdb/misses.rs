@@ -11,6 +11,7 @@ use axum::extract::{MatchedPath, RawPathParams, Request, State};
 use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
+use futures::future::OptionFuture;
 use ledgerline::{TableId, Time};
 
 use crate::Catalog;
@@ -49,11 +50,12 @@ pub async fn guard(
             "put the time in the table's name after an @, or run it again if it names none";
         return Err(Failure::Outdated(advice.to_owned()));
     }
-    let response = next.run(request).await;
-    let is_a_miss = route == TABLE_ROUTE && response.status() == StatusCode::NOT_FOUND;
-    if is_a_miss || !method.is_safe() {
-        // A failure only leaves the next question refused.
-        catalog.record(id, if is_a_miss { Event::Missed } else { Event::MovedOn }).await.ok();
+    // A failure to note either only leaves the next question refused.
+    let moved_on =
+        OptionFuture::from((!method.is_safe()).then(|| catalog.record(id, Event::MovedOn)));
+    let (response, _) = futures::join!(next.run(request), moved_on);
+    if route == TABLE_ROUTE && response.status() == StatusCode::NOT_FOUND {
+        catalog.record(id, Event::Missed).await.ok();
     }
     Ok(response)
 }

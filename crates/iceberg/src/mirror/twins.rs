@@ -20,7 +20,7 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use ledgerline::{Error, TableId, TableView, Target, Time, Version};
-use ledgerline_format::{Action, Commit, Mark};
+use ledgerline_format::{Action, Commit, Mark, State};
 
 use super::build::{self, Lineage};
 use super::{Mirrors, Served};
@@ -74,7 +74,7 @@ pub struct Transactions {
     lists: BTreeMap<Version, (u64, String)>,
 }
 
-/// The latest version, once every transaction that has begun to commit to the table is decided.
+/// A version with every transaction, once each that has begun to commit to the table is decided.
 ///
 /// Or else one could be missing here, and yet be dated before DuckDB began in the next table. So could
 /// a later one from a slow clock, were the log not closed. It also gives the time up to which that is so.
@@ -85,7 +85,14 @@ pub async fn decided(view: TableView, asked: Time) -> Result<(TableView, Time)> 
     tokio::time::sleep(LEAD_ALLOWED.saturating_sub(spent)).await;
     let closed = Time((asked + LEAD_ALLOWED).0 / 1000 * 1000 + 999);
     lake.writer().close_table(table.id(), closed).await?;
-    Ok((without_queue(view).await?, closed))
+    // If the head that closed it has no later transaction, none can be dated so early (R14).
+    let head = lake.logs().log(table.id()).cached();
+    let is_last =
+        |it: &State| it.complete_to() >= closed && it.table.mark.lake == view.log_view().mark.lake;
+    Ok((
+        if head.is_some_and(|it| is_last(&it.state)) { view } else { without_queue(view).await? },
+        closed,
+    ))
 }
 
 /// The latest version, once no commit that has a place in the log is waiting behind a transaction.
