@@ -352,6 +352,7 @@ fn describe(
         max: Some(max),
         nulls: false,
         values: true,
+        null_count: 0,
     });
     DataFile {
         location: Location::Own(name),

@@ -22,7 +22,7 @@ use crate::foreign::{are_alike, leaves, values_of};
 use crate::int96::rounded_leaves;
 use crate::types::{Form, always_fits, is_nested, stored_id};
 use crate::value::{Cell, for_each, value_at};
-use crate::{Shape, Source, WriteOptions, arrow_type, calendar, invalid, seal, stats};
+use crate::{Shape, Source, arrow_type, calendar, invalid, seal, stats};
 
 /// Whether a file's field is this one of the table's.
 pub(crate) fn is_field(adoption: &Adoption, candidate: &ArrowField, field: &Field) -> bool {
@@ -80,7 +80,7 @@ pub fn parse_value(text: &str, kind: &Type) -> Option<Value> {
 pub fn exactly(column: ColumnId, value: Option<Value>) -> ColumnBounds {
     let (nulls, values) = (value.is_none(), value.is_some());
     let end = value.filter(|it| !matches!(it, Value::Float(float) if float.is_nan()));
-    ColumnBounds { column, min: end.clone(), max: end, nulls, values }
+    ColumnBounds { column, min: end.clone(), max: end, nulls, values, null_count: 0 }
 }
 
 /// What the timestamps in a file's field mean.
@@ -218,7 +218,8 @@ impl Outline {
         for field in definition.fields.iter().filter(|it| definition.key.contains(&it.id)) {
             self.check_key(origin, field, groups(field))?;
         }
-        let recorded = stats::recorded(shape, WriteOptions::of(definition)?.bounds_columns);
+        let recorded =
+            stats::recorded(shape, stats::columns_wanted(definition, stats::COLUMNS_OF_IMPORTS)?);
         Ok(DataFile {
             location: self.location.clone(),
             bytes: self.bytes,

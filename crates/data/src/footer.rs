@@ -36,7 +36,7 @@ use crate::seal::Guard;
 use crate::types::Form;
 use crate::width::rows_at_once;
 use crate::work::{compute, decode};
-use crate::{Shape, WriteOptions, calendar, checksums, invalid, stats};
+use crate::{Shape, calendar, checksums, invalid, stats};
 
 /// A file up to this long is read with one request, whatever is wanted of it.
 pub const SMALL_FILE_BYTES: u64 = 2 << 20;
@@ -574,7 +574,8 @@ pub async fn describe(
         let advice = "copy its rows in with the command's `append` or `create --from`";
         return Err(misfit(format!("its 96-bit times would lose their nanoseconds: {advice}")));
     }
-    let recorded = stats::recorded(shape, WriteOptions::of(definition)?.bounds_columns);
+    let recorded =
+        stats::recorded(shape, stats::columns_wanted(definition, stats::COLUMNS_OF_IMPORTS)?);
     let bounds = recorded.filter_map(|f| stats::summarise(shape, f, footer.bounds(origin, f)?));
     let file = DataFile {
         location,

@@ -142,7 +142,14 @@ pub fn split(shape: &Shape, batch: RecordBatch) -> Result<Vec<Share>> {
         let bound = |(partition, array): (&PartitionField, &ArrayRef)| {
             let value = value_at(array, members[0] as usize);
             let (nulls, values) = (value.is_none(), value.is_some());
-            ColumnBounds { column: partition.id, min: value.clone(), max: value, nulls, values }
+            ColumnBounds {
+                column: partition.id,
+                min: value.clone(),
+                max: value,
+                nulls,
+                values,
+                null_count: 0,
+            }
         };
         let bounds = partitions.iter().zip(&values).map(bound).collect();
         let members = UInt32Array::from(members);

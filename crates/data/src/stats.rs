@@ -4,19 +4,22 @@ use std::collections::BTreeSet;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::Field as ArrowField;
-use ledgerline_format::{Bounds, ColumnBounds, ColumnId, Field, Type, Value};
+use ledgerline_format::{Bounds, ColumnBounds, ColumnId, Definition, Field, Result, Type, Value};
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::file::metadata::ParquetMetaData;
 
-use crate::Shape;
 use crate::conform::{Conform, Origin};
 use crate::types::{Form, is_nested};
 use crate::value::{Cell, for_each, value_at};
+use crate::{Shape, invalid};
 
 /// Bounds go into every commit record, so long values are cut to this many bytes.
 const SHORT_BYTES: usize = 16;
 /// Keys and partitions often differ only after a long prefix.
 const LONG_BYTES: usize = 64;
+/// How many columns get bounds, unless the table says. One commit may import a million files.
+pub const USUAL_COLUMNS: usize = 100;
+pub const COLUMNS_OF_IMPORTS: usize = 16;
 /// A file names at most this many fields, the newest, only to say that they hold no value.
 const MOST_EMPTY: usize = 64;
 
@@ -53,9 +56,15 @@ pub fn by_row_group(
             max: end(&highs),
             nulls: nulls != Some(0),
             values: nulls != u64::try_from(group.num_rows()).ok(),
+            null_count: nulls.and_then(|count| count.try_into().ok()).unwrap_or(0),
         }
     });
     Some(bounds.collect())
+}
+
+pub fn columns_wanted(definition: &Definition, usual: usize) -> Result<usize> {
+    let wanted = definition.properties.get("bounds-columns").map_or(Ok(usual), |it| it.parse());
+    wanted.map_err(|_| invalid("bounds-columns must be a count"))
 }
 
 /// The columns whose bounds a commit records: keys, partitions, and the first `count` others.
@@ -80,6 +89,8 @@ pub fn summarise(shape: &Shape, field: &Field, groups: Vec<ColumnBounds>) -> Opt
         groups.into_iter().map(|group| Bounds(vec![group].into())).reduce(|a, b| a.union(&b));
     let mut bounds = whole?.0.pop()?;
     let limit = if locates(shape, field) { LONG_BYTES } else { SHORT_BYTES };
+    // If all its rows are null, the file's count of rows tells.
+    bounds.null_count *= u32::from(bounds.values);
     let is_text = field.kind == Type::String;
     bounds.min = bounds.min.map(|min| lower(min, limit, is_text));
     bounds.max = bounds.max.and_then(|max| raise(max, limit, is_text));
@@ -101,7 +112,11 @@ pub fn batch_bounds(shape: &Shape, batch: &RecordBatch) -> Bounds {
         });
         let (min, max) = ends.map(|(low, high)| (low.into(), high.into())).unzip();
         let (nulls, values) = (array.null_count() > 0, array.null_count() < array.len());
-        summarise(shape, field, vec![ColumnBounds { column: field.id, min, max, nulls, values }])
+        summarise(
+            shape,
+            field,
+            vec![ColumnBounds { column: field.id, min, max, nulls, values, null_count: 0 }],
+        )
     };
     let fields = shape.definition().fields.iter();
     let ordered = |field: &&Field| {
@@ -130,7 +145,14 @@ pub fn add_empty(fields: &[Field], filled: &BTreeSet<ColumnId>, bounds: &mut Bou
             unseen.extend(members);
         }
     }
-    let null = |column| ColumnBounds { column, min: None, max: None, nulls: true, values: false };
+    let null = |column| ColumnBounds {
+        column,
+        min: None,
+        max: None,
+        nulls: true,
+        values: false,
+        null_count: 0,
+    };
     let older = empty.len().saturating_sub(MOST_EMPTY);
     bounds.0.extend(empty.into_iter().skip(older).map(null));
 }

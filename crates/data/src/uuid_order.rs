@@ -38,6 +38,7 @@ pub fn take_bounds(chunk: &mut ArrowColumnChunk) -> Result<Option<ColumnBounds>>
         max: end(statistics.max_bytes_opt()),
         nulls: nulls != Some(0),
         values: nulls != u64::try_from(chunk.num_values()).ok(),
+        null_count: 0,
     };
     let endless = Statistics::fixed_len_byte_array(None, None, None, nulls, false);
     *chunk = chunk.clone().into_builder().set_statistics(endless).build()?;

@@ -60,14 +60,11 @@ impl WriteOptions {
             Some("none") => Compression::UNCOMPRESSED,
             Some(_) => return Err(invalid("compression must be snappy, zstd or none")),
         };
-        let bounds_columns = property("bounds-columns").map_or(Ok(16), str::parse);
-        let bounds_columns =
-            bounds_columns.map_err(|_| invalid("bounds-columns must be a count"))?;
         Ok(Self {
             target_bytes: 64 << 20,
             store_row_ids: false,
             compression,
-            bounds_columns,
+            bounds_columns: stats::columns_wanted(definition, stats::USUAL_COLUMNS)?,
             enclosed_bytes: 0,
         })
     }

@@ -55,6 +55,13 @@ pub struct ColumnBounds {
     pub nulls: bool,
     /// Whether some row may be other than null.
     pub values: bool,
+    /// Exactly how many rows are null, or 0 if that is not recorded. Nothing but engines goes by it.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub null_count: u32,
+}
+
+fn is_zero(count: &u32) -> bool {
+    *count == 0
 }
 
 impl ColumnBounds {
@@ -80,12 +87,15 @@ impl ColumnBounds {
             let (mine, theirs) = (mine.as_ref()?, theirs.as_ref()?);
             Some(if mine.partial_cmp(theirs)? == outer { mine } else { theirs }.clone())
         };
+        let counted = |of: &Self| (!of.nulls || of.null_count > 0).then_some(of.null_count);
+        let null_count = counted(self).zip(counted(other)).and_then(|(a, b)| a.checked_add(b));
         Self {
             column: self.column,
             min: end(&self.min, &other.min, Ordering::Less),
             max: end(&self.max, &other.max, Ordering::Greater),
             nulls: self.nulls || other.nulls,
             values: self.values || other.values,
+            null_count: null_count.unwrap_or(0),
         }
     }
 }
@@ -101,7 +111,7 @@ impl Bounds {
         self.0.iter().find(|bounds| bounds.column == column)
     }
 
-    /// Bounds that cover both sets of rows.
+    /// Bounds that cover both sets of rows. Their counts of nulls are right if no row is in both.
     pub fn union(&self, other: &Self) -> Self {
         Self(self.0.iter().filter_map(|mine| Some(mine.union(other.get(mine.column)?))).collect())
     }

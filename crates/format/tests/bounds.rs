@@ -52,7 +52,7 @@ fn bounds_of(rows: &[Row]) -> Bounds {
         let values = || rows.iter().filter_map(|row| row[column as usize]);
         let (min, max) = (values().min().map(Value::Int), values().max().map(Value::Int));
         let (nulls, values) = (values().count() < rows.len(), min.is_some());
-        ColumnBounds { column, min, max, nulls, values }
+        ColumnBounds { column, min, max, nulls, values, null_count: 0 }
     };
     Bounds(vec![of_column(0), of_column(1)].into())
 }

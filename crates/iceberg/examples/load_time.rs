@@ -36,7 +36,8 @@ struct Args {
 async fn append(table: Table, numbers: std::ops::Range<i64>) -> ledgerline::Result<()> {
     let file = |number: i64| {
         let (min, max) = (Some(Value::Int(number * 100)), Some(Value::Int(number * 100 + 99)));
-        let column = ColumnBounds { column: 0, min, max, nulls: false, values: true };
+        let column =
+            ColumnBounds { column: 0, min, max, nulls: false, values: true, null_count: 0 };
         let bounds = (1..=COLUMNS).map(|id| ColumnBounds { column: id, ..column.clone() });
         let location = Location::Own(table.lake().logs().objects().unique_name());
         let bounds = Bounds(bounds.collect());

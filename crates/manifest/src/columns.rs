@@ -129,27 +129,37 @@ struct BoundsColumn {
     flags: Codes,
     min: Values,
     max: Values,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    null_counts: Option<Numbers>,
 }
 
 impl BoundsColumn {
     const KNOWN: u8 = 1;
     const NULLS: u8 = 2;
     const VALUES: u8 = 4;
+    const COUNTED: u8 = 8;
 
     fn get(&self, row: usize) -> Option<ColumnBounds> {
         let flags = self.flags.get(row);
+        let counts = self.null_counts.as_ref().filter(|_| flags & Self::COUNTED != 0);
         (flags & Self::KNOWN != 0).then(|| ColumnBounds {
             column: self.column,
             min: self.min.get(row),
             max: self.max.get(row),
             nulls: flags & Self::NULLS != 0,
             values: flags & Self::VALUES != 0,
+            null_count: counts.and_then(|it| it.get(row)?.try_into().ok()).unwrap_or(0),
         })
     }
 
     fn set(&mut self, row: usize, bounds: &ColumnBounds) {
         let nulls = u8::from(bounds.nulls) * Self::NULLS;
-        self.flags.set(row, Self::KNOWN | nulls | (u8::from(bounds.values) * Self::VALUES));
+        let counted = u8::from(bounds.null_count > 0) * Self::COUNTED;
+        self.flags
+            .set(row, Self::KNOWN | nulls | counted | (u8::from(bounds.values) * Self::VALUES));
+        if counted > 0 {
+            self.null_counts.get_or_insert_default().set(row, bounds.null_count.into());
+        }
         self.min.set(row, bounds.min.as_ref());
         self.max.set(row, bounds.max.as_ref());
     }

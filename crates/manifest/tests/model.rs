@@ -61,6 +61,7 @@ fn file() -> impl Strategy<Value = DataFile> {
                 max,
                 nulls,
                 values,
+                null_count: u32::from(nulls && values) * (bytes % 3) as u32,
             }));
             let is_sealed = matches!(location, Location::Imported(_)) && bytes % 4 > 0;
             let seal = is_sealed.then(|| Seal {

@@ -461,8 +461,9 @@ def test_two_overwrites_of_one_range_that_matched_nothing_conflict(catalog, befo
     assert ids(native.scan()) == [*before, 7]
 
 
-def test_a_delete_is_not_retried_past_a_restore(catalog):
-    native = catalog.lake.create_table("t", SCHEMA)
+@pytest.mark.parametrize("partition_by", [[], ["bucket(2, depot)"]])
+def test_a_delete_is_not_retried_past_a_restore(catalog, partition_by):
+    native = catalog.lake.create_table("t", SCHEMA, partition_by=partition_by)
     whole = native.append(rows(1, 2, 3)).version
     native.delete("id = 2")
     stale = catalog.load("t")

@@ -18,6 +18,7 @@ from engines import (
     is_load_or_commit,
     racing,
     row_changes,
+    skipping,
     whole,
 )
 
@@ -92,7 +93,11 @@ def test_a_query_sees_all_of_a_transaction_or_none(catalog, tmp_path):
 
 def test_changes_of_rows_match_a_model_beside_rivals(catalog, tmp_path):
     with row_changes.rivalled(catalog) as rivals, start_trino(catalog, tmp_path) as trino:
-        for options in {"key": ["id"]}, {}, {"key": ["id"], "partition_by": ["depot"]}:
+        for options in (
+            {"key": ["id"]},
+            {},
+            {"key": ["id"], "partition_by": ["depot", "bucket(2, id)"]},
+        ):
             row_changes.check_against_a_model(trino, catalog, rivals, 2, **options)
 
 
@@ -101,6 +106,14 @@ def test_a_change_of_rows_is_refused_for_each_true_conflict(catalog, tmp_path):
         row_changes.check_true_conflicts(trino, catalog.lake, rivals)
         row_changes.check_keys(trino, catalog.lake)
         row_changes.check_a_row_that_is_superseded_stays_so(trino, catalog.lake)
+
+
+def test_trino_reads_only_the_files_that_may_match(catalog, tmp_path):
+    with (
+        gateway(catalog.endpoint, reads := skipping.Reads()) as catalog.endpoint,
+        start_trino(catalog, tmp_path) as trino,
+    ):
+        skipping.check(trino, catalog.lake, reads)
 
 
 def test_a_query_with_no_name_is_refused(catalog, tmp_path):

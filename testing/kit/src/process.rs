@@ -101,8 +101,10 @@ pub fn edit(table: TableId, change: Change) -> Edit {
 /// Says that the rows which an edit adds all hold `value` in column 1.
 pub fn bound(edit: &mut Edit, value: i64) {
     let (min, max) = (Some(Value::Int(value)), Some(Value::Int(value)));
-    let bounds =
-        Bounds(vec![ColumnBounds { column: 1, min, max, nulls: false, values: true }].into());
+    let bounds = Bounds(
+        vec![ColumnBounds { column: 1, min, max, nulls: false, values: true, null_count: 0 }]
+            .into(),
+    );
     let change = Arc::make_mut(edit.change.as_mut().unwrap());
     change.add.iter_mut().for_each(|file| file.bounds = bounds.clone());
 }

@@ -63,6 +63,7 @@ fn column(column: ColumnId, min: Option<i64>, max: Option<i64>) -> ColumnBounds 
         max: max.map(Value::Int),
         nulls: false,
         values,
+        null_count: 0,
     }
 }
 

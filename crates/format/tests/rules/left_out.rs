@@ -39,7 +39,14 @@ fn table() -> Log {
 /// An append whose bounds say that these fields are null, and nothing of the rest but the key.
 fn rows(revision: u32, null: &[ColumnId]) -> Change {
     let mut file = DataFile { revision, ..append().add[0].clone() };
-    let empty = |&column| ColumnBounds { column, min: None, max: None, nulls: true, values: false };
+    let empty = |&column| ColumnBounds {
+        column,
+        min: None,
+        max: None,
+        nulls: true,
+        values: false,
+        null_count: 0,
+    };
     file.bounds.0.extend(null.iter().map(empty));
     vec![file].into()
 }

@@ -198,8 +198,15 @@ pub fn file(location: Location, value: i64) -> DataFile {
 pub fn holding(value: i64) -> Bounds {
     let end = Some(Value::Int(value));
     Bounds(
-        vec![ColumnBounds { column: 1, min: end.clone(), max: end, nulls: false, values: true }]
-            .into(),
+        vec![ColumnBounds {
+            column: 1,
+            min: end.clone(),
+            max: end,
+            nulls: false,
+            values: true,
+            null_count: 0,
+        }]
+        .into(),
     )
 }
 

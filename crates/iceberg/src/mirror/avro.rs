@@ -23,6 +23,11 @@ impl Encoder {
         self
     }
 
+    pub fn boolean(&mut self, value: bool) -> &mut Self {
+        self.0.push(value.into());
+        self
+    }
+
     pub fn id(&mut self, id: i32) -> &mut Self {
         self.long(id.unsigned_abs().into())
     }

@@ -10,9 +10,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use ledgerline::{LiveFile, Plan, Table, TableView};
 use ledgerline_data::{Reader, portable_copy};
-use ledgerline_format::{Bounds, DataFile, FileId, IdSet, layout};
+use ledgerline_format::{Bounds, ColumnBounds, DataFile, FileId, IdSet, layout};
 use serde::{Deserialize, Serialize};
 
+use super::encode::null_count;
 use super::uploads::Uploads;
 use crate::failure::Result;
 
@@ -105,7 +106,7 @@ async fn make_one(
     let (ids, mut rows) = (IdSet::from_iter(files.iter().map(|live| live.id)), IdSet::new());
     files.iter().for_each(|live| _ = rows.insert_range(live.row_range()));
     rows.optimize();
-    let bounds = Vec::from_iter(files.iter().map(|live| live.file.bounds.clone()));
+    let bounds = Vec::from_iter(files.iter().map(|live| with_null_counts(&live.file)));
     let (first, plan) = (files[0].clone(), Plan { files, ..Plan::default() });
     let location = first.file.location.clone();
     let read = |reader: Reader| view.cached().read(reader.opening(SEGMENTS_AT_ONCE), plan);
@@ -124,6 +125,18 @@ async fn make_one(
     let key = format!("{folder}{}-{unique:016x}{SUFFIX}", list(&ids));
     uploads.start(&key, content.into()).await;
     Ok(Bundle { key, shown: LiveFile { file, ..first }, files: ids, rows })
+}
+
+/// A column that is null throughout has no count of its own.
+fn with_null_counts(file: &DataFile) -> Bounds {
+    let count = |of| null_count(file, of).and_then(|it| it.try_into().ok()).unwrap_or(0);
+    Bounds(
+        file.bounds
+            .0
+            .iter()
+            .map(|it| ColumnBounds { null_count: count(it), ..it.clone() })
+            .collect(),
+    )
 }
 
 /// The first id, and then a hexadecimal digit for each four from that one on.

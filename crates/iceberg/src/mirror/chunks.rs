@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use itertools::Itertools;
 use ledgerline_format::{FileId, IdSet, RowId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::encode::Manifest;
 
@@ -23,8 +23,25 @@ pub struct Chunk {
     /// Those of its files that were imported with a seal.
     #[serde(default)]
     pub sealed: IdSet,
-    pub data: Option<Manifest>,
-    pub deletes: Option<Manifest>,
+    /// One for each partition spec that its files are in.
+    #[serde(deserialize_with = "any_number")]
+    pub data: Vec<Manifest>,
+    #[serde(deserialize_with = "any_number")]
+    pub deletes: Vec<Manifest>,
+}
+
+/// Earlier releases stored one or none, and streams rest on their histories.
+fn any_number<'de, D: Deserializer<'de>>(stored: D) -> Result<Vec<Manifest>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Stored {
+        Any(Vec<Manifest>),
+        AtMostOne(Option<Manifest>),
+    }
+    Ok(match Stored::deserialize(stored)? {
+        Stored::Any(manifests) => manifests,
+        Stored::AtMostOne(manifest) => Vec::from_iter(manifest),
+    })
 }
 
 /// The old chunks that keep their files, and the files of each new chunk.
@@ -68,8 +85,8 @@ mod tests {
                 rows: 0..=0,
                 oldest_import: None,
                 sealed: IdSet::new(),
-                data: None,
-                deletes: None,
+                data: Vec::new(),
+                deletes: Vec::new(),
             }
         };
         *chunks = kept.into_iter().cloned().chain(fresh.iter().map(chunk)).collect();

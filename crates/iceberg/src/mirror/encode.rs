@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{Int64Array, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema as ArrowSchema};
 use ledgerline::{Definition, Version};
-use ledgerline_format::{ColumnId, DataFile, Type};
+use ledgerline_format::{ColumnBounds, ColumnId, DataFile, Type};
 use parquet::arrow::{ArrowWriter, PARQUET_FIELD_ID_META_KEY};
 use parquet::basic::Compression;
 use parquet::errors::ParquetError;
@@ -13,6 +13,7 @@ use parquet::file::properties::WriterProperties;
 use serde::{Deserialize, Serialize};
 
 use super::avro::{Encoder, container};
+use super::buckets::{self, Partition};
 use super::history::SnapshotId;
 use crate::properties;
 use crate::schema::{self, Schema};
@@ -48,6 +49,7 @@ pub struct Entry {
     lower: Vec<(ColumnId, Vec<u8>)>,
     upper: Vec<(ColumnId, Vec<u8>)>,
     deletes_from: Option<String>,
+    pub partition: Option<Partition>,
 }
 
 impl Entry {
@@ -59,9 +61,10 @@ impl Entry {
     ) -> Self {
         let (mut nulls, mut lower, mut upper) = (Vec::new(), Vec::new(), Vec::new());
         let trusts_text = properties::has_full_metrics(definition);
-        // Bounds do not count nulls, and engines take bounds without a count to mean that there are
-        // none: a DELETE would then drop the whole file. So a column with both says nothing.
-        for bounds in file.bounds.0.iter().filter(|bounds| bounds.nulls != bounds.values) {
+        for bounds in file.bounds.0.iter().filter(|bounds| bounds.nulls || bounds.values) {
+            // Engines take bounds without a count of nulls to mean that there are none: a DELETE would
+            // then drop the whole file. So such a column says nothing.
+            let Some(count) = null_count(file, bounds) else { continue };
             let Some(field) = definition.fields.iter().find(|field| field.id == bounds.column)
             else {
                 continue;
@@ -72,7 +75,7 @@ impl Entry {
                 // Iceberg has counts only for primitive fields.
                 continue;
             }
-            nulls.push((field.id, if bounds.nulls { file.rows } else { 0 }));
+            nulls.push((field.id, count));
             // Iceberg's Java library orders UUIDs as signed numbers, and all other readers as bytes.
             if field.uuid || trusts_text && matches!(field.kind, Type::String | Type::Binary) {
                 continue;
@@ -96,6 +99,7 @@ impl Entry {
             lower,
             upper,
             deletes_from: None,
+            partition: buckets::of(file, definition),
         }
     }
 
@@ -112,6 +116,7 @@ impl Entry {
             lower: Vec::new(),
             upper: Vec::new(),
             deletes_from: None,
+            partition: None,
         }
     }
 
@@ -134,7 +139,13 @@ impl Entry {
             lower: only_path.clone(),
             upper: only_path,
             deletes_from: Some(data_path),
+            partition: None,
         }
+    }
+
+    /// Deletes apply only within their own partition.
+    pub fn within(self, partition: Option<Partition>) -> Self {
+        Self { partition, ..self }
     }
 
     /// The same, without saying which data file it is about, so that it may be about any.
@@ -146,6 +157,12 @@ impl Entry {
         out.long(self.status as u64).some().long(self.snapshot);
         out.some().long(self.sequence).some().long(self.sequence);
         out.long(content as u64).bytes(&self.path).bytes("PARQUET");
+        for number in self.partition.iter().flatten() {
+            match number {
+                Some(number) => out.some().long(*number),
+                None => out.null(),
+            };
+        }
         out.long(self.rows).long(self.bytes);
         // No column's size is known. PyIceberg cannot list an entry that leaves them out.
         out.some().items::<()>(&[], |_, ()| ());
@@ -158,6 +175,14 @@ impl Entry {
             Some(path) => out.some().bytes(path),
             None => out.null(),
         };
+    }
+}
+
+pub fn null_count(file: &DataFile, of: &ColumnBounds) -> Option<u64> {
+    match (of.nulls, of.values) {
+        (false, _) => Some(0),
+        (true, false) => Some(file.rows),
+        (true, true) => Some(of.null_count.into()).filter(|count| (1..file.rows).contains(count)),
     }
 }
 
@@ -183,22 +208,27 @@ pub struct Manifest {
     /// By [`Status`], as are `rows`.
     files: [u64; 3],
     rows: [u64; 3],
+    /// How many buckets each field of its spec has.
+    #[serde(default)]
+    buckets: Vec<u32>,
 }
 
 impl Manifest {
     pub fn encode(
         key: String,
         (snapshot, version): (SnapshotId, Version),
-        schema: &Schema,
+        (schema, spec): (&Schema, &[buckets::Field]),
         content: Content,
         entries: &[Entry],
     ) -> (Self, Vec<u8>) {
+        let buckets = Vec::from_iter(spec.iter().map(|field| field.count));
+        let partition = format!(r#""fields": {}"#, buckets::to_avro(spec));
         let header = [
-            ("avro.schema", include_str!("manifest.avsc")),
+            ("avro.schema", &*include_str!("manifest.avsc").replace(r#""fields": []"#, &partition)),
             ("schema", &serde_json::json!(schema).to_string()),
             ("schema-id", &schema.schema_id.to_string()),
-            ("partition-spec", "[]"),
-            ("partition-spec-id", "0"),
+            ("partition-spec", &buckets::to_json(spec).to_string()),
+            ("partition-spec-id", &spec_id(&buckets).to_string()),
             ("format-version", "2"),
             ("content", if content == Content::Data { "data" } else { "deletes" }),
         ];
@@ -209,13 +239,13 @@ impl Manifest {
             rows[entry.status as usize] += entry.rows;
         }
         let bytes = encoded.len() as u64;
-        (Self { key, bytes, content, snapshot, version, files, rows }, encoded)
+        (Self { key, bytes, content, snapshot, version, files, rows, buckets }, encoded)
     }
 
     /// One that does not exist. It stops a scan of a snapshot, but not a read of what that added.
     pub fn missing(key: String) -> Self {
-        let (content, one_file) = (Content::Data, [1, 0, 0]);
-        Self { key, bytes: 1, content, snapshot: 0, version: 1, files: one_file, rows: one_file }
+        let (content, [files, rows], buckets) = (Content::Data, [[1, 0, 0]; 2], Vec::new());
+        Self { key, bytes: 1, content, snapshot: 0, version: 1, files, rows, buckets }
     }
 
     /// The same, as one that a snapshot has added.
@@ -249,16 +279,23 @@ pub fn manifest_list(
         // A name that gives advice is not in the bucket, since Spark leaves the name out of a 404.
         let root = if manifest.key.starts_with('/') { "" } else { lake_uri };
         out.bytes(format!("{root}{}", manifest.key)).long(manifest.bytes);
-        let partition_spec = 0;
-        out.long(partition_spec).long(manifest.content as u64);
+        out.long(spec_id(&manifest.buckets)).long(manifest.content as u64);
         out.long(manifest.version).long(DATA_SEQUENCE).long(manifest.snapshot);
         for counts in [manifest.files, manifest.rows] {
             for status in [Status::Added, Status::Existing, Status::Deleted] {
                 out.long(counts[status as usize]);
             }
         }
-        out.some().items::<()>(&[], |_, ()| ());
+        // It may hold nulls, no NaN, and any bucket.
+        out.some().items(&manifest.buckets, |out, count| {
+            out.boolean(true).some().boolean(false);
+            out.some().bytes(0u32.to_le_bytes()).some().bytes((count - 1).to_le_bytes());
+        });
     })
+}
+
+fn spec_id(buckets: &[u32]) -> u64 {
+    if buckets.is_empty() { 0 } else { buckets::SPEC_ID }
 }
 
 /// A position delete file. The positions ascend.

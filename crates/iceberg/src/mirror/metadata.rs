@@ -4,6 +4,7 @@ use ledgerline::{Definition, Lake, TableId, Time, Version};
 use ledgerline_format::layout;
 use serde_json::{Value, json};
 
+use super::buckets;
 use super::history::{Snapshot, SnapshotId};
 use crate::notes::SortOrder;
 use crate::properties::{self, Properties};
@@ -16,7 +17,7 @@ pub const NULL_LISTS: &str = "/this-table-now-has-null-lists-that-pyiceberg-woul
 pub const SIGNPOST: i64 = i64::MAX;
 /// The id of a twin of version 0.
 const FIRST_TWIN: u64 = SIGNPOST.cast_unsigned() - 1;
-/// Engines are shown one partition spec, which has no fields.
+/// Engines write to one partition spec, which has no fields.
 pub const SPEC_ID: i64 = 0;
 pub const LAST_PARTITION_ID: i64 = 999;
 const UUID_PREFIX: &str = "4c44474c-0000-8000-8000-";
@@ -156,6 +157,10 @@ impl Metadata<'_> {
             "properties": self.properties(),
             "snapshots": snapshots,
         });
+        // An engine that stages a table sends back the specs that it was shown.
+        if self.version > 0 {
+            buckets::add_spec(&mut metadata, self.definition);
+        }
         if let Some(Snapshot { id, version, .. }) = history.last() {
             metadata["current-snapshot-id"] = json!(id);
             metadata["refs"] = json!({"main": {"snapshot-id": id, "type": "branch"}});

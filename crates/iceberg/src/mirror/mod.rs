@@ -9,6 +9,7 @@ mod appends;
 mod avro;
 pub mod bait;
 mod brief;
+pub mod buckets;
 mod build;
 pub mod bundles;
 mod chunks;

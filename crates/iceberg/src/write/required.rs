@@ -7,6 +7,7 @@ use ledgerline::{Error, Reason, Table, TableView, Target, Version};
 use super::protocol::{MAIN, Requirement};
 use super::wish::Wish;
 use crate::failure::{Failure, Result};
+use crate::mirror::buckets;
 use crate::mirror::history::version_under;
 use crate::mirror::metadata::{self, LAST_PARTITION_ID, SPEC_ID, version_shown};
 use crate::notes::SortOrder;
@@ -100,7 +101,11 @@ fn problem(requirement: &Requirement, now: &TableView) -> Option<&'static str> {
             (*default_sort_order_id == SortOrder::of(definition).id(), "default sort order changed")
         }
         Requirement::AssertLastAssignedPartitionId { last_assigned_partition_id } => {
-            (*last_assigned_partition_id == LAST_PARTITION_ID, "last assigned partition id changed")
+            let shown = if now.version() > 0 { buckets::fields(definition).len() } else { 0 };
+            (
+                *last_assigned_partition_id == LAST_PARTITION_ID + shown as i64,
+                "last assigned partition id changed",
+            )
         }
         Requirement::AssertDefaultSpecId { default_spec_id } => {
             (*default_spec_id == SPEC_ID, "default partition spec changed")

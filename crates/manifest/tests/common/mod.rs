@@ -45,7 +45,14 @@ impl History {
 }
 
 pub fn between(column: ColumnId, min: Value, max: Value) -> ColumnBounds {
-    ColumnBounds { column, min: Some(min), max: Some(max), nulls: false, values: true }
+    ColumnBounds {
+        column,
+        min: Some(min),
+        max: Some(max),
+        nulls: false,
+        values: true,
+        null_count: 0,
+    }
 }
 
 /// What was asked of a bucket.

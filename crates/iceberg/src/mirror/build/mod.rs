@@ -14,6 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::forms::{Finder, Forms};
 use super::appends::Appends;
+use super::buckets;
 use super::bundles::{self, Bundles};
 use super::chunks::{self, Chunk};
 use super::copies::{self, Copies};
@@ -270,7 +271,8 @@ impl Builder {
             if let Some(Dead::Some(file)) = dead {
                 let status = self.status(file.version > self.span.after);
                 let path = format!("{}{}", self.view.table().lake().uri(), file.key);
-                deletes.push(Entry::deletes(status, path, file, self.path(live)));
+                let entry = Entry::deletes(status, path, file, self.path(live));
+                deletes.push(entry.within(buckets::of(&live.file, self.view.definition())));
             }
         }
         let rest = self.span.id_of_the_rest();
@@ -280,9 +282,9 @@ impl Builder {
         } else {
             let entries =
                 shown.iter().map(|live| self.entry(self.status(!self.was_listed(live.id)), live));
-            self.manifest(rest, Content::Data, entries.collect()).await
+            self.manifests(rest, Content::Data, entries.collect()).await
         };
-        let deletes = self.manifest(rest, Content::Deletes, deletes).await;
+        let deletes = self.manifests(rest, Content::Deletes, deletes).await;
 
         let lowest = files.iter().map(|live| live.first_row).min().unwrap_or_default();
         let highest = files.iter().map(|live| *live.row_range().end()).max().unwrap_or_default();
@@ -335,20 +337,25 @@ impl Builder {
         }
     }
 
-    async fn manifest(
+    /// Stores one for each partition spec that the entries are in.
+    async fn manifests(
         &self,
         snapshot: SnapshotId,
         content: Content,
         entries: Vec<Entry>,
-    ) -> Option<Manifest> {
-        if entries.is_empty() {
-            return None;
+    ) -> Vec<Manifest> {
+        let (plain, bucketed): (Vec<_>, _) =
+            entries.into_iter().partition(|it| it.partition.is_none());
+        let by_spec = [(Vec::new(), plain), (buckets::fields(self.view.definition()), bucketed)];
+        let mut manifests = Vec::new();
+        for (spec, entries) in by_spec.into_iter().filter(|(_, entries)| !entries.is_empty()) {
+            let (key, added_by) = (self.new_key("manifest.avro"), (snapshot, self.version()));
+            let (manifest, encoded) =
+                Manifest::encode(key.clone(), added_by, (&self.schema, &spec), content, &entries);
+            self.uploads.start(&key, encoded).await;
+            manifests.push(manifest);
         }
-        let (key, added_by) = (self.new_key("manifest.avro"), (snapshot, self.version()));
-        let (manifest, encoded) =
-            Manifest::encode(key.clone(), added_by, &self.schema, content, &entries);
-        self.uploads.start(&key, encoded).await;
-        Some(manifest)
+        manifests
     }
 
     /// That of an entry in a chunk's manifest.

@@ -1,13 +1,13 @@
 //! The snapshots that a load adds, and the lists of manifests that they name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use ledgerline::{Definition, Error, LiveFile};
 use ledgerline_data::is_inside_int32;
-use ledgerline_format::{ColumnId, layout};
+use ledgerline_format::{ColumnId, Filter, layout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Builder, oldest_import};
@@ -17,7 +17,7 @@ use crate::mirror::chunks::Chunk;
 use crate::mirror::encode::{self, Content, DeleteFile, Entry, Manifest, Status};
 use crate::mirror::history::{self, Operation, Snapshot, SnapshotId, Span, Totals};
 use crate::mirror::uploads::joined;
-use crate::mirror::{Dead, Mirror, bait, chunks, metadata_of};
+use crate::mirror::{Dead, Mirror, bait, buckets, chunks, metadata_of};
 use crate::schema::is_int;
 
 impl Builder {
@@ -45,7 +45,7 @@ impl Builder {
             joined::<_, Failure>(AbortOnDropHandle::new(tokio::spawn(async move {
                 let files = this.appends.known()[first..end].iter().take(chunks::MOST_FILES);
                 let entries = files.map(|live| this.entry((Status::Added, id), live));
-                Ok(this.manifest(id, Content::Data, entries.collect()).await)
+                Ok(this.manifests(id, Content::Data, entries.collect()).await)
             })))
         });
         let manifests = try_join_all(Vec::from_iter(manifests)).await?;
@@ -70,8 +70,8 @@ impl Builder {
     ) -> Result<Mirror> {
         let oldest_import = self.oldest_import_of(&next)?;
         let rest = self.span.id_of_the_rest();
-        let gone = self.manifest(rest, Content::Data, gone).await;
-        let dropped = self.manifest(rest, Content::Deletes, self.dropped_deletes(&next)).await;
+        let gone = self.manifests(rest, Content::Data, gone).await;
+        let dropped = self.manifests(rest, Content::Deletes, self.dropped_deletes(&next)).await;
         let manifests = Vec::from_iter(manifests_of(&next.chunks).chain(&gone).chain(&dropped));
         let list_key = self.list(self.version(), &manifests).await;
 
@@ -81,11 +81,10 @@ impl Builder {
             next.bait = Some((bait, list));
             let listed = |id, operation| self.listed(id, operation, oldest_import, &list_key);
             let mut rest = self.appends.rest.map(|operation| listed(rest, operation));
-            if let Some(rest) = &mut rest
-                && let Some(mark) = self.mark_of_restore().await?
-            {
-                rest.list_key =
-                    Some(self.list(rest.id, &[&manifests[..], &[&mark]].concat()).await);
+            let marks = self.marks_of_restore().await?;
+            if let Some(rest) = rest.as_mut().filter(|_| !marks.is_empty()) {
+                let marked = Vec::from_iter(manifests.iter().copied().chain(&marks));
+                rest.list_key = Some(self.list(rest.id, &marked).await);
             }
             let totals = Some(totals(&manifests));
             let version = Snapshot { totals, ..listed(self.version(), Operation::Append) };
@@ -210,32 +209,38 @@ impl Builder {
         let (file, list) = (format!("{stem}.parquet"), format!("{stem}.avro"));
         let entry = Entry::empty(format!("{}{file}", table.lake().uri()), encoded.len() as u64);
         let (manifest, listed) =
-            Manifest::encode(list.clone(), (0, 1), &self.schema, Content::Data, &[entry]);
+            Manifest::encode(list.clone(), (0, 1), (&self.schema, &[]), Content::Data, &[entry]);
         self.uploads.start(&file, encoded.into()).await;
         self.uploads.start(&list, listed).await;
         Ok(manifest)
     }
 
-    /// If the table was restored since the old mirror: a new delete file, which deletes no row.
+    /// If the table was restored since the old mirror: a new delete file in each partition, which deletes no row.
     ///
     /// Iceberg cannot say that dead rows are back, so an engine would move a rewrite past the
     /// restore and take rows that it never read. It does look for new deletes, and then gives up.
-    async fn mark_of_restore(&self) -> Result<Option<Manifest>> {
+    async fn marks_of_restore(&self) -> Result<Vec<Manifest>> {
         let (lake, Span { after, through, .. }) = (self.view.table().lake(), self.span);
         if after == 0 || self.appends.rest != Some(Operation::Overwrite) {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         let head = lake.logs().settled(&lake.logs().log(self.view.table().id())).await?;
         if head.state.table.restores.range(after + 1..=through).next().is_none() {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         let encoded = encode::delete_file("/no-file", &[0]).map_err(invalid)?;
         let (key, bytes) = (self.new_key("the-table-was-restored.parquet"), encoded.len() as u64);
         self.uploads.start(&key, encoded).await;
         let path = format!("{}{key}", lake.uri());
         let file = DeleteFile { key, bytes, rows: 1, version: through };
-        let entry = Entry::deletes(self.status(true), path, &file, String::new()).of_any_file();
-        Ok(self.manifest(self.span.id_of_the_rest(), Content::Deletes, vec![entry]).await)
+        let (definition, mut partitions) = (self.view.definition(), BTreeSet::from([None]));
+        if !buckets::fields(definition).is_empty() {
+            let files = self.view.files(&Filter::ALL).await?;
+            partitions.extend(files.iter().map(|live| buckets::of(&live.file, definition)));
+        }
+        let entry = || Entry::deletes(self.status(true), path.clone(), &file, String::new());
+        let entries = partitions.into_iter().map(|it| entry().of_any_file().within(it)).collect();
+        Ok(self.manifests(self.span.id_of_the_rest(), Content::Deletes, entries).await)
     }
 
     /// The old mirror's delete files that have no successor, unless only compaction has taken them.

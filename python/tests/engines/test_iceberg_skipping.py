@@ -1,0 +1,72 @@
+"""Engines skip files by their buckets, beside a null, and by late columns."""
+
+import contextlib
+
+import pyarrow as pa
+import pytest
+from conftest import SCHEMA, UPLOADING, ids, rows
+from gateway import gateway
+
+from engines import row_changes, skipping
+from engines.test_duckdb_row_changes import DuckDb
+from engines.test_spark import start_spark
+
+
+def test_duckdb_reads_only_the_files_that_may_match(catalog):
+    with gateway(catalog.endpoint, reads := skipping.Reads()) as catalog.endpoint:
+        skipping.check(DuckDb(catalog), catalog.lake, reads)
+
+
+def test_pyiceberg_plans_only_the_files_that_may_match(catalog):
+    for table, conditions, found, most_files in skipping.cases(catalog.lake, ["long", "text"]):
+        scan = catalog.load(table.name).scan(" OR ".join(conditions))
+        assert ids(scan) == found and len(scan.plan_files()) <= most_files, conditions
+
+
+def test_duckdb_and_pyiceberg_are_told_each_files_true_count_of_nulls(catalog):
+    table = skipping.wide_with_nulls(catalog.lake)
+    with catalog.lake.transaction() as transaction:
+        for n in range(100, 106):
+            transaction.table("wide").append(
+                {"id": [n, -n], "c0": pa.array([n if n % 2 else None, None], pa.int64())}
+            )
+    for step in lambda: None, table.compact:
+        step()
+        files = [task.file for task in catalog.load("wide").scan().plan_files()]
+        assert sum(file.null_value_counts[2] for file in files) == 19
+        for where in "c0 is null", "c0 is not null", "c0 >= 0":
+            catalog.check("wide", table.scan(where=where), where)
+
+
+def test_duckdb_changes_the_rows_of_buckets(catalog):
+    options = {"key": ["id"], "partition_by": ["bucket(3, depot)", "bucket(2, id)"]}
+    with row_changes.rivalled(catalog) as rivals:
+        row_changes.check_against_a_model(DuckDb(catalog), catalog, rivals, 3, **options)
+
+
+@pytest.mark.parametrize("by", ["id", "depot"])
+def test_pyiceberg_rewrites_the_files_of_buckets(catalog, by):
+    options = {"key": ["id"], "partition_by": [f"bucket(4, {by})"], "properties": UPLOADING}
+    table = catalog.lake.create_table("t", SCHEMA, **options)
+    table.append(rows(*range(20)))
+    table.delete("id = 0")
+    catalog.load("t").delete("id in (1, 2, 3)")
+    catalog.load("t").overwrite(rows(30, depot="bern"), "id > 8")
+    catalog.load("t").append(rows(31))
+    assert ids(table.scan()) == [4, 5, 6, 7, 8, 30, 31]
+    catalog.check("t", table.scan())
+
+
+@pytest.mark.timeout(900)
+def test_spark_skips_files_and_rewrites_those_of_buckets(catalog, tmp_path, monkeypatch):
+    monkeypatch.setenv("MASTER", "local[2]")
+    with contextlib.ExitStack() as stack:
+        store = stack.enter_context(gateway(catalog.endpoint, reads := skipping.Reads()))
+        monkeypatch.setenv("AWS_ENDPOINT_URL", store)
+        spark = stack.enter_context(start_spark(catalog, tmp_path))
+        skipping.check(spark, catalog.lake, reads, ["long", "text", "day", "price"])
+        assert spark.sql("SELECT count(c29) AS n FROM lake.default.wide") == [{"n": 20}]
+        spark.sql("DELETE FROM lake.default.wide WHERE c0 >= 10")
+        spark.sql("UPDATE lake.default.by_text SET id = id + 100 WHERE id > 3")
+    assert ids(catalog.lake.table("wide").scan()) == [0, 1, *range(2, 100, 10)]
+    assert ids(catalog.lake.table("by_text").scan()) == [0, 1, 2, 3, *range(104, 117)]
