@@ -17,15 +17,11 @@ COLUMN = {"id": 1, "name": "id", "required": False, "type": "long"}
 @pytest.mark.parametrize(
     "name",
     [
-        "batch",
-        "app-id",
-        "total-batches",
-        "partitions.mine",
-        "partitions.day=2027-01-31",
+        "kafka.connect.offsets.control.group",
         "flink.max-committed-checkpoint-id",
     ],
 )
-def test_a_snapshot_property_that_would_be_lost_is_refused(catalog, name):
+def test_a_snapshot_property_in_which_a_sink_keeps_its_place_is_refused(catalog, name):
     native = catalog.lake.create_table("t", SCHEMA)
     with pytest.raises(RESTError, match="would not be kept"):
         catalog.load("t").append(rows(7), {name: "7"})

@@ -5,13 +5,13 @@ use std::ops::Range;
 use std::pin::pin;
 
 use futures::TryStreamExt;
-use ledgerline::{Error, LiveFile, Result, TableId, TableView, Time};
+use ledgerline::{Error, LiveFile, Result, TableId, TableView, Time, Version};
 use ledgerline_data::evolve;
 use ledgerline_format::{FileId, IdSet, Mark};
 
 use super::bundles::Bundles;
 use super::history::{Operation, Span};
-use crate::properties::INCREMENTAL_COMMITS;
+use crate::properties::{INCREMENTAL_COMMITS, Properties};
 
 /// How many commits a load reads at most, to find their appends, unless the table sets another limit.
 const USUAL_MOST_COMMITS: u64 = 10_000;
@@ -33,6 +33,8 @@ pub struct Appends {
     pub runs: Vec<Run>,
     /// What the other commits did, if there were any.
     pub rest: Option<Operation>,
+    /// The labels of the commits that engines made. None if the commits were not read.
+    pub labels: Option<Vec<(Version, Properties)>>,
 }
 
 /// Some appends in a row.
@@ -49,7 +51,7 @@ pub struct Run {
 
 impl Appends {
     pub const UNKNOWN: Self =
-        Self { files: None, runs: Vec::new(), rest: Some(Operation::Overwrite) };
+        Self { files: None, runs: Vec::new(), rest: Some(Operation::Overwrite), labels: None };
 
     /// Those after `before`, or from the start, up to `view`. Unknown if the commits are too many, or have expired.
     pub async fn after(
@@ -70,11 +72,14 @@ impl Appends {
     async fn read(before: Option<&TableView>, view: &TableView, most_runs: usize) -> Result<Self> {
         let (mut files, mut by_time, mut rest) = (Vec::new(), Vec::new(), None);
         let mut definitions = Vec::from_iter(before.map(|it| it.definition().clone()));
-        let after = before.map_or(0, TableView::version);
+        let (after, mut labels) = (before.map_or(0, TableView::version), Vec::new());
         let mut batches = pin!(view.log_view().commits_after(after).await?);
         while let Some(commits) = batches.try_next().await? {
             for commit in commits {
                 definitions.extend(commit.change.definition.clone());
+                let note = commit.change.idempotency_key.and(commit.change.note.as_ref());
+                let note = note.filter(|it| !it.labels.is_empty());
+                labels.extend(note.map(|it| (commit.mark.version, it.labels.clone())));
                 match Operation::of(&commit.change) {
                     Operation::Append if commit.change.add.is_empty() => {}
                     Operation::Append => {
@@ -90,7 +95,7 @@ impl Appends {
         let fields = &view.definition().fields;
         let is_readable = definitions.iter().all(|then| evolve::can_read(fields, &then.fields));
         let files = (is_readable || files.is_empty()).then_some(files);
-        Ok(Self { files, runs: at_most(most_runs, &by_time), rest })
+        Ok(Self { files, runs: at_most(most_runs, &by_time), rest, labels: Some(labels) })
     }
 
     /// The number of each file's run.

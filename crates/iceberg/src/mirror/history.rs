@@ -8,6 +8,8 @@
 //! 2. A `replace`, `delete` or `overwrite` for all else that they did.
 //! 3. The version itself, as an `append` of nothing.
 //!
+//! Before the last come the labels of engines' earlier commits, each in a `replace` of nothing.
+//!
 //! A stream keeps its place as a snapshot's id and a count of its files. The ids of the first two
 //! are made from the table and both versions, and the third has no files. So a place means the same
 //! on any server, whichever versions it happened to serve. A stream that has caught up rests at the
@@ -21,12 +23,15 @@ use ledgerline_format::{Change, ColumnId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::properties::Properties;
+
 /// A rewrite fails if more snapshots than this are added while it runs. A load adds up to three.
 const LONGEST_HISTORY: usize = 3000;
 
 /// Appends get a snapshot each only while that keeps the history within this length.
 const SHORT_HISTORY: usize = LONGEST_HISTORY / 3;
 const MOST_APPENDS_PER_LOAD: usize = 256;
+const MOST_LABELS_KEPT: usize = 256;
 const BRIEF_VERSIONS: usize = 8;
 
 pub type SnapshotId = u64;
@@ -83,6 +88,10 @@ impl Span {
         self.id(1)
     }
 
+    pub fn id_of_labels(self) -> SnapshotId {
+        self.id(3)
+    }
+
     /// Above every version, and below the tips.
     fn id(self, part: u64) -> SnapshotId {
         let parts = [self.table.0, self.after, self.through, part].map(u64::to_le_bytes);
@@ -115,6 +124,9 @@ pub struct Snapshot {
     /// Whether it holds appends that have needed copies since a widening, and still names the files.
     #[serde(default)]
     pub is_narrow: bool,
+    /// What its summary has of a job's own.
+    #[serde(default, skip_serializing_if = "Properties::is_empty")]
+    pub labels: Properties,
 }
 
 impl Snapshot {
@@ -221,18 +233,29 @@ pub fn without_narrow(history: &[Snapshot]) -> Vec<Snapshot> {
 /// The history after a load has added `new`, less all up to the last that is not `usable`.
 ///
 /// A new stream starts at the oldest snapshot. So the last one to be forgotten stays, unreadable.
+/// It keeps the last value of each label that goes.
 pub fn extend(
     old: &[Snapshot],
-    new: Vec<Snapshot>,
+    mut new: Vec<Snapshot>,
     usable: impl Fn(&Snapshot) -> bool,
 ) -> Vec<Snapshot> {
     // On a new day, a version that is served again takes the place of its own snapshot.
+    if let Some((older, newer)) = old.last().zip(new.last_mut()).filter(|(a, b)| a.id == b.id) {
+        newer.labels.clone_from(&older.labels);
+    }
     let old = old.iter().filter(|older| new.iter().all(|newer| newer.id != older.id));
     let mut history = Vec::from_iter(old.cloned());
     history.extend(new);
     let too_old = history.len().checked_sub(LONGEST_HISTORY + 1);
     if let Some(forgotten) = history.iter().rposition(|older| !usable(older)).max(too_old) {
+        let mut labels = Properties::new();
+        for (key, value) in history[..=forgotten].iter().rev().flat_map(|it| &it.labels) {
+            if labels.len() < MOST_LABELS_KEPT {
+                labels.entry(key.clone()).or_insert_with(|| value.clone());
+            }
+        }
         history.drain(..forgotten);
+        history[0].labels = labels;
         (history[0].operation, history[0].list_key) = (Operation::Append, None);
     }
     history

@@ -110,7 +110,8 @@ impl Metadata<'_> {
 
     fn snapshot(&self, snapshot: &Snapshot, parent: Option<&Snapshot>) -> Value {
         let list = snapshot.list_key.as_ref().map(|key| format!("{}{key}", self.lake.uri()));
-        let mut summary = json!({"operation": snapshot.operation});
+        let mut summary = json!(snapshot.labels);
+        summary["operation"] = json!(snapshot.operation);
         if let Some(totals) = snapshot.totals {
             summary["total-data-files"] = totals.data_files.to_string().into();
             summary["total-records"] = totals.rows.to_string().into();

@@ -9,7 +9,9 @@ use std::time::Duration;
 use arrow::array::record_batch;
 use futures::future::try_join_all;
 use itertools::Itertools;
-use ledgerline::{Isolation, Lake, Options, Table, TableId, TableOptions, Target, VacuumOptions};
+use ledgerline::{
+    Isolation, Lake, Note, Options, Table, TableId, TableOptions, Target, VacuumOptions,
+};
 use ledgerline_bucket::testing::{Fault, Faults, Faulty, Verb};
 use ledgerline_bucket::{Env, Hedging, Memory};
 use ledgerline_expr::sql;
@@ -406,6 +408,26 @@ async fn the_notes_of_places_stay_as_long_as_their_table() {
     assert_eq!(notes_in_a_year().await, 2);
     lake.drop_table("t").await.unwrap();
     assert_eq!(notes_in_a_year().await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_value_of_a_label_outlasts_its_snapshot() {
+    let (mirrors, (table, _)) = (Mirrors::new(), table_with_two_rows().await);
+    for run in ["1", "2"] {
+        let note = Some(Note::of_labels([("run".into(), run.into())].into()).into());
+        let idempotency_key = Some(table.lake().logs().objects().unique_name());
+        let change = Change { note, idempotency_key, ..Change::default() };
+        table.commit_change(change, None).await.unwrap();
+        load(&mirrors, &table).await;
+    }
+    for day in 0..6 {
+        sleep(DAY).await;
+        if day > 1 {
+            add_files(&table, 1).await;
+        }
+        let served = load(&mirrors, &table).await;
+        assert_eq!(served.history().iter().rev().find_map(|it| it.labels.get("run")).unwrap(), "2");
+    }
 }
 
 #[test]

@@ -430,11 +430,12 @@ impl Catalog {
         }
     }
 
-    /// A change with all by which the log will know a repeat.
+    /// A change with its labels, and with all by which the log will know a repeat.
     fn identified(&self, wish: &Wish, uploads: &[Upload], change: Change) -> Result<Change> {
         let now = self.lake.logs().objects().now();
         Ok(Change {
             token: wish.token()?,
+            note: wish.note()?.map(Arc::new),
             idempotency_key: wish.idempotency_key(&self.lake),
             spent: uploads.iter().map(|it| FileName::of_upload(&it.path, now)).collect(),
             ..change

@@ -15,7 +15,7 @@ use super::adopt::Upload;
 use super::files::{FileEdit, Folder};
 use super::range;
 use super::rewrite::{keys, removed_files};
-use super::summary::REPLACES;
+use super::summary::{POLARS, REPLACES};
 use super::wish::Wish;
 use crate::failure::{Result, invalid};
 
@@ -31,6 +31,12 @@ pub struct Deletion<'a> {
 
 impl Deletion<'_> {
     pub async fn check(&self, wish: &Wish) -> Result<()> {
+        // Polars finds the rows of its overwrites itself, and mistakes no null.
+        if wish.summaries(POLARS).next().is_some()
+            && wish.summaries("operation").all(|it| it == "overwrite")
+        {
+            return Ok(());
+        }
         let Some(column) = column_with_a_null(self.parent).await? else { return Ok(()) };
         let deletes = wish.snapshots.iter().filter(|snapshot| !snapshot.is_append());
         let given: Option<Vec<_>> = deletes.map(|it| it.summary.get(REPLACES)).dedup().collect();

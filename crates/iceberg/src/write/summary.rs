@@ -1,7 +1,7 @@
 //! The properties of an engine's snapshot. No I/O.
 //!
-//! They are not kept. A job that notes its place in one would not find it again, and would write
-//! its batch twice. So a property is refused unless it is acted on, or only describes the commit.
+//! Those that are not acted on, and do not only describe the commit, become its labels. The history that
+//! shows them can have gaps, so those in which a sink is known to keep its place are refused.
 
 use crate::failure::{Result, unsupported};
 use crate::properties::Properties;
@@ -18,6 +18,10 @@ pub const BATCH: &str = "spark.sql.streaming.epochId";
 pub const SPARK: &str = "spark.app.id";
 /// Every snapshot of Trino's has this.
 pub const TRINO: &str = "trino_query_id";
+/// Every snapshot of Polars' has this.
+pub const POLARS: &str = "polars.sink-uuid";
+/// How the names of sinks' places begin.
+const PLACES: [&str; 4] = ["connect.", "flink.", "kafka.connect.", "risingwave."];
 /// Every snapshot of Iceberg's Java library has this.
 const JAVA: &str = "iceberg-version";
 
@@ -62,22 +66,28 @@ pub fn is_metric(key: &str) -> bool {
     METRICS.iter().any(|start| key.starts_with(start))
 }
 
-pub fn check(summary: &Properties) -> Result<()> {
+pub fn labels(summary: &Properties) -> Result<Properties> {
     let is_known = |key: &str| {
         let mut counted = COUNTS.iter().filter_map(|start| key.strip_prefix(start));
         ACTED_ON.contains(&key)
             || DESCRIPTIONS.contains(&key)
             || OF_JAVA.contains(&key) && summary.contains_key(JAVA)
             || counted.any(|what| COUNTED.contains(&what))
-            // The counts of a partition go by its path. Engines see only one, whose path is empty.
+            // The counts of a partition go by its path, which is empty unless it is a bucket's.
             || key == "partitions."
+            || key.starts_with("partitions.bucket_")
             || is_metric(key)
     };
-    match summary.keys().find(|key| !is_known(key)) {
+    let mut labels = summary.clone();
+    labels.retain(|key, _| !is_known(key));
+    if let Some(key) = labels.keys().find(|key| key.starts_with("ledgerline.")) {
+        return Err(unsupported(format!("the snapshot property {key:?} would have no effect")));
+    }
+    match labels.keys().find(|key| PLACES.iter().any(|start| key.starts_with(start))) {
         Some(key) => Err(unsupported(format!(
-            "the snapshot property {key:?} would not be kept: set a property of the table in the \
-             same commit, or use a named writer"
+            "the snapshot property {key:?} would not be kept for good: set a property of the table \
+             in the same commit, or use a named writer"
         ))),
-        None => Ok(()),
+        None => Ok(labels),
     }
 }

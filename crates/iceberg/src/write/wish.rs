@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use ledgerline::{Definition, Lake, TableId, Token, Version};
+use ledgerline::{Definition, Lake, Note, TableId, Token, Version};
 use ledgerline_format::FileName;
 use ledgerline_format::layout::Load;
 
@@ -105,7 +105,16 @@ impl Wish {
                 "files are rewritten by `ledgerline compact`, which keeps row ids",
             ));
         }
-        self.snapshots.iter().try_for_each(|snapshot| summary::check(&snapshot.summary))
+        self.note().map(drop)
+    }
+
+    /// The labels of all its snapshots, if they have any.
+    pub fn note(&self) -> Result<Option<Note>> {
+        let mut note = Note::default();
+        for snapshot in &self.snapshots {
+            note = Note::of_labels(summary::labels(&snapshot.summary)?).after(Some(&note))?;
+        }
+        Ok(Some(note).filter(|note| !note.labels.is_empty()))
     }
 
     /// The earlier revision whose schema it asks for, as it does to undo a change of columns.
@@ -140,7 +149,7 @@ impl Wish {
         ))
     }
 
-    /// Spark looks for its last batch in the history, which does not keep summaries. So it sends a
+    /// Spark looks for its last batch in the history, which keeps only labels. So it sends a
     /// batch again after a crash, and this makes the log save it only once.
     pub fn token(&self) -> Result<Option<Token>> {
         let mut batches = self.snapshots.iter().map(|snapshot| {

@@ -18,6 +18,7 @@ use crate::mirror::encode::{self, Content, DeleteFile, Entry, Manifest, Status};
 use crate::mirror::history::{self, Operation, Snapshot, SnapshotId, Span, Totals};
 use crate::mirror::uploads::joined;
 use crate::mirror::{Dead, Mirror, bait, buckets, chunks, metadata_of};
+use crate::properties::Properties;
 use crate::schema::is_int;
 
 impl Builder {
@@ -87,8 +88,17 @@ impl Builder {
                 rest.list_key = Some(self.list(rest.id, &marked).await);
             }
             let totals = Some(totals(&manifests));
-            let version = Snapshot { totals, ..listed(self.version(), Operation::Append) };
-            next.history = self.history(appends.into_iter().chain(rest).chain([version]).collect());
+            let mut version = Snapshot { totals, ..listed(self.version(), Operation::Append) };
+            let mut new = Vec::from_iter(appends.into_iter().chain(rest));
+            for (through, labels) in self.appends.labels.iter().flatten().cloned() {
+                let id = Span { after: through - 1, through, ..self.span }.id_of_labels();
+                match through == self.version() {
+                    true => version.labels = labels,
+                    false => new.push(Snapshot { labels, ..listed(id, Operation::Replace) }),
+                }
+            }
+            new.push(version);
+            next.history = self.history(new);
         }
         self.store(next, list_key).await
     }
@@ -147,7 +157,12 @@ impl Builder {
         };
         let definition = self.view.definition();
         let old = self.old.history.iter().map(|it| it.widened(&self.widened, definition));
-        history::extend(&Vec::from_iter(old), new, usable)
+        let mut old = Vec::from_iter(old);
+        // A commit that was not read may have given any label a later value.
+        if self.appends.labels.is_none() {
+            old.iter_mut().for_each(|it| it.labels.clear());
+        }
+        history::extend(&old, new, usable)
     }
 
     /// Stores the metadata of a mirror that has its history, and waits for all the puts.
@@ -280,6 +295,7 @@ impl Builder {
             totals: None,
             may_widen: Vec::new(),
             is_narrow: false,
+            labels: Properties::new(),
         }
     }
 
