@@ -20,7 +20,8 @@ use crate::failure::{Failure, Result};
 
 /// A tool that lists a lake's columns loads every table.
 const REMEMBERED: NonZeroUsize = NonZeroUsize::new(2048).unwrap();
-const RECENT_VERSIONS: NonZeroUsize = NonZeroUsize::new(256).unwrap();
+/// Each holds a list of its table's files that have dead rows.
+const RECENT_VERSIONS: NonZeroUsize = NonZeroUsize::new(32).unwrap();
 /// Loads that crowd a table begin its builds this far apart. Each build makes four puts.
 const BETWEEN_BUILDS: Duration = Duration::from_millis(160);
 /// The stored mirror only spares a new server the manifests that have not changed.
@@ -116,10 +117,15 @@ impl Mirrors {
         if let Some(served) = self.briefs.recent(table, version) {
             return Ok(served);
         }
-        let view = table.view(Target::Version(version)).await?;
         let slot = self.briefs.latest.lock().get_or_insert(table.id(), Arc::default).clone();
         let objects = table.lake().logs().objects();
         let other = objects.in_time(async { Ok(slot.lock().await.served.clone()) }).await?;
+        if let Some(same) =
+            other.clone().filter(|it| it.version() == version && it.mirror.day >= today(table))
+        {
+            return Ok(same);
+        }
+        let view = table.view(Target::Version(version)).await?;
         let revision = view.definition().revision;
         let other = other.filter(|it| it.view.definition().revision == revision);
         let lineage = other.as_ref().map_or(Lineage::Briefly(None), Lineage::Beside);
