@@ -1,4 +1,4 @@
-//! What the loads of engines that follow no history cost, in simulated time.
+//! What the loads of engines that follow no history cost, in simulated time. `--nocapture` prints it.
 #![allow(clippy::unwrap_used)]
 
 use std::sync::Arc;
@@ -70,11 +70,15 @@ async fn a_crowd_of_queries_beside_300_commits_a_second_makes_at_most_30_puts_a_
     });
     let loads = (0..50 * SECONDS).map(async |number| {
         sleep(Duration::from_millis(number * 20)).await;
-        let before = acknowledged.get();
-        assert!(version_loaded(&catalog, "t", &query(&catalog).await).await >= before);
+        let (before, headers) = (acknowledged.get(), query(&catalog).await);
+        let start = Instant::now();
+        assert!(version_loaded(&catalog, "t", &headers).await >= before);
+        start.elapsed()
     });
-    futures::join!(join_all(appends), join_all(loads));
+    let (_, mut waits) = futures::join!(join_all(appends), join_all(loads));
     let counts = counted.take_counts();
+    waits.sort();
+    println!("median {:?}, {counts:?}", waits[waits.len() / 2]);
     assert!(counts.puts + counts.creates <= 30 * SECONDS, "{counts:?}");
 }
 
@@ -91,6 +95,7 @@ async fn a_query_of_every_tables_columns_makes_a_few_requests_for_each() {
             assert_eq!(version_loaded(&catalog, name, &headers).await, 1);
         }
         let counts = counted.take_counts();
+        println!("{counts:?}");
         assert!(counts.gets <= 200 * most_gets, "{counts:?}");
         assert!(counts.puts + counts.creates <= 200 * most_puts, "{counts:?}");
     }

@@ -30,6 +30,22 @@ const CALM_COMMITS: u64 = 4;
 const NAME: &str = "brief";
 
 #[derive(Default)]
+struct Queue {
+    /// The newest version that any load has asked for, which serves all who wait.
+    wanted: Mutex<Option<TableView>>,
+    slot: tokio::sync::Mutex<Slot>,
+}
+
+impl Queue {
+    /// Gives the newest so far.
+    fn want(&self, view: &TableView) -> TableView {
+        let mut wanted = self.wanted.lock();
+        wanted.take_if(|it| it.version() < view.version());
+        wanted.get_or_insert_with(|| view.clone()).clone()
+    }
+}
+
+#[derive(Default)]
 struct Slot {
     served: Option<Served>,
     built: Option<Instant>,
@@ -37,7 +53,7 @@ struct Slot {
 }
 
 pub struct Briefs {
-    latest: Mutex<LruCache<TableId, Arc<tokio::sync::Mutex<Slot>>>>,
+    latest: Mutex<LruCache<TableId, Arc<Queue>>>,
     recent: Mutex<LruCache<(TableId, Version), Served>>,
 }
 
@@ -68,10 +84,11 @@ impl Mirrors {
     /// The version that was the latest when a request came (P5), or a later one.
     pub async fn brief(self: &Arc<Self>, needed: &TableView) -> Result<Served> {
         let (table, objects) = (needed.table(), needed.table().lake().logs().objects());
-        let slot = self.briefs.latest.lock().get_or_insert(table.id(), Arc::default).clone();
-        let (mut slot, has_waited) = match slot.try_lock() {
+        let queue = self.briefs.latest.lock().get_or_insert(table.id(), Arc::default).clone();
+        queue.want(needed);
+        let (mut slot, has_waited) = match queue.slot.try_lock() {
             Ok(slot) => (slot, false),
-            Err(_) => (objects.in_time(async { Ok(slot.lock().await) }).await?, true),
+            Err(_) => (objects.in_time(async { Ok(queue.slot.lock().await) }).await?, true),
         };
         if slot.served.is_none() {
             slot.served = futures::join!(find(needed), objects.prepare_to_write()).0?;
@@ -85,12 +102,7 @@ impl Mirrors {
             sleep_until(built + BETWEEN_BUILDS).await;
         }
         slot.built = Some(Instant::now());
-        // After a wait, the newest version also serves all who are waiting behind.
-        let is_behind = slot.served.as_ref().is_some_and(|it| it.version() > needed.version());
-        let view = match has_waited || is_behind {
-            true => table.view(Target::Latest).await?,
-            false => needed.clone(),
-        };
+        let view = queue.want(slot.served.as_ref().map_or(needed, Served::view));
         self.add_to_history(&view);
         let served = self.build_briefly(Lineage::Briefly(slot.served.as_ref()), view, day).await?;
         if slot.stored.is_none_or(|stored| stored.elapsed() >= BETWEEN_STORES) {
@@ -117,9 +129,9 @@ impl Mirrors {
         if let Some(served) = self.briefs.recent(table, version) {
             return Ok(served);
         }
-        let slot = self.briefs.latest.lock().get_or_insert(table.id(), Arc::default).clone();
+        let queue = self.briefs.latest.lock().get_or_insert(table.id(), Arc::default).clone();
         let objects = table.lake().logs().objects();
-        let other = objects.in_time(async { Ok(slot.lock().await.served.clone()) }).await?;
+        let other = objects.in_time(async { Ok(queue.slot.lock().await.served.clone()) }).await?;
         if let Some(same) =
             other.clone().filter(|it| it.version() == version && it.mirror.day >= today(table))
         {

@@ -414,10 +414,10 @@ async fn the_notes_of_places_stay_as_long_as_their_table() {
 async fn the_last_value_of_a_label_outlasts_its_snapshot() {
     let (mirrors, (table, _)) = (Mirrors::new(), table_with_two_rows().await);
     for run in ["1", "2"] {
-        let note = Some(Note::of_labels([("run".into(), run.into())].into()).into());
+        let lake = table.lake().noting(&Note::of_labels([("run".into(), run.into())].into()));
         let idempotency_key = Some(table.lake().logs().objects().unique_name());
-        let change = Change { note, idempotency_key, ..Change::default() };
-        table.commit_change(change, None).await.unwrap();
+        let change = Change { idempotency_key, ..Change::default() };
+        lake.unwrap().table_by_id(table.id(), "t").commit_change(change, None).await.unwrap();
         load(&mirrors, &table).await;
     }
     for day in 0..6 {
