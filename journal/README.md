@@ -109,6 +109,8 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [one-planner.md](one-planner.md): one meaning for SQL in statements, conditions and updates, and the fuzzer that holds it to DuckDB's.
 - [small-core.md](small-core.md): a core that links no SQL, a sort of its own, and what the demo costs to build.
 - [catalog-guesses-nothing.md](catalog-guesses-nothing.md): the refusals that replaced the catalog's guesses at keys and queries, and how it checks requirements.
+- [cheap-loads.md](cheap-loads.md): bundles of carried files, mirrors with no history, and Trino's queries without notes.
+- [engines-change-rows.md](engines-change-rows.md): position deletes as row ids, handles that stay at one version, skipping by buckets and nulls, and labels.
 - [duckdb-2-and-clickhouse.md](duckdb-2-and-clickhouse.md): two logs for two DuckDBs, five ways to stop a wrong past, and where ClickHouse finds metadata.
 - [readers-copies.md](readers-copies.md): a folder for readers' copies of small files, so that every vacuum finds one that lands late.
 - [engine-refusals.md](engine-refusals.md): refusing Spark's defaults as it connects, though it does not name itself.

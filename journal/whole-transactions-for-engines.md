@@ -3,6 +3,8 @@
 Iceberg's protocol loads one table at a time. After a load of `a` and a transaction over `a` and `b`, a load of `b` must show the transaction if it begins a new query, and must not if it is part of a join.
 [The specification](../spec/catalog.md#several-tables) has the rules that came of this.
 
+Trino's queries have since [come to need no notes](cheap-loads.md#trino-without-notes).
+
 ## What was tried
 
 | Option | Outcome |
