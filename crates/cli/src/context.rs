@@ -52,7 +52,7 @@ pub struct Context {
     /// bucket, and otherwise 0].
     #[arg(long, global = true, value_name = "SIZE", value_parser = ledgerline::parse_size)]
     cache: Option<u64>,
-    /// The memory that SQL and the cache go by, if less than the process may have, such as 2GB.
+    /// The memory that SQL, upkeep and the cache go by, if less than the process may have, such as 2GB.
     #[arg(long, global = true, value_name = "SIZE", value_parser = ledgerline::parse_size)]
     memory_limit: Option<u64>,
     /// A label for the history of the commits that it makes. May be repeated.
@@ -66,6 +66,11 @@ impl Context {
     /// Keeps a commit from making this process read a file outside its table, unless told to.
     pub fn distrust_imports(&mut self) {
         self.allow_imports.get_or_insert_default();
+    }
+
+    /// Has the whole process go by `--memory-limit`.
+    pub fn limit_memory(&self) {
+        self.memory_limit.into_iter().for_each(ledgerline_data::memory::choose_limit);
     }
 
     /// For a command that reads nothing twice.

@@ -58,6 +58,7 @@ pub fn main(words: Vec<OsString>) -> u8 {
         commands::Command::Sql(_) => ledgerline_sql::threads().enable_all().build(),
         _ => Builder::new_multi_thread().enable_all().build(),
     };
+    context.limit_memory();
     let result = runtime.map_err(Into::into).and_then(|runtime| {
         let result = runtime.block_on(async {
             let sent = Sent::default();

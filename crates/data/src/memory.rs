@@ -4,6 +4,8 @@
 //! be large asks here first. The limits are read each time, since a program may change its own.
 
 use std::path::Path;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::RecordBatch;
 use ledgerline_format::{Error, Result};
@@ -27,6 +29,13 @@ pub const BATCH_ROWS: u64 = 8192;
 const GROWTH: u64 = 3;
 /// For the copies of a key's hash that are made as it is sorted, encoded or merged.
 const KEY_BYTES: u64 = 64;
+
+static CHOSEN: AtomicU64 = AtomicU64::new(u64::MAX);
+
+/// Has all the work of this process go by a limit, as it would by a container's. Call it first.
+pub fn choose_limit(bytes: u64) {
+    CHOSEN.store(bytes, Relaxed);
+}
 
 /// The tightest of the machine's, the container's and the process's limits.
 #[derive(Clone, Copy, Debug)]
@@ -71,7 +80,7 @@ pub struct Allowance {
 impl Allowance {
     /// For work that starts now.
     pub fn now() -> Self {
-        Self { at_start: Memory::now(), chosen: u64::MAX }
+        Self { at_start: Memory::now(), chosen: CHOSEN.load(Relaxed) }
     }
 
     /// The same, with no higher a limit than this.

@@ -8,8 +8,12 @@ use std::task::{Context, Poll};
 use ledgerline_format::{Error, Result};
 use tokio::task::JoinHandle;
 
+use crate::memory::Allowance;
+
 /// Less work than this costs more to hand to a thread than to do.
 const INLINE_BYTES: u64 = 256 << 10;
+/// A container may have all of a machine's cores and little of its memory.
+const MEMORY_PER_THREAD: u64 = 256 << 20;
 
 /// A task that runs whether or not it is polled, and stops when dropped.
 #[derive(Debug)]
@@ -81,7 +85,9 @@ pub fn decode<T, E: std::fmt::Display>(
 
 /// How many row groups to encode or decode at once. Each holds tens of megabytes.
 pub fn parallelism() -> usize {
-    static CORES: std::sync::LazyLock<usize> =
-        std::sync::LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
-    CORES.clamp(4, 32)
+    static THREADS: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        (Allowance::now().limit() / MEMORY_PER_THREAD).min(cores as u64).clamp(4, 32) as usize
+    });
+    *THREADS
 }

@@ -168,6 +168,8 @@ pub struct Writer {
     /// In a table with a key: the fields in which it has been given a value.
     filled: Option<BTreeSet<ColumnId>>,
     order: Option<RowOrder>,
+    threads: usize,
+    uploading_bytes: u64,
 }
 
 impl Writer {
@@ -187,7 +189,14 @@ impl Writer {
             uploading: VecDeque::new(),
             files: Vec::new(),
             order: None,
+            threads: parallelism(),
+            uploading_bytes: UPLOADING_BYTES,
         })
+    }
+
+    /// One that encodes only so many row groups at once, and uploads one full file at a time.
+    pub fn frugal(self, threads: usize) -> Self {
+        Self { threads, uploading_bytes: self.target_bytes / 2, ..self }
     }
 
     /// Has it note where it puts each row. Call this before it is given any.
@@ -222,7 +231,7 @@ impl Writer {
             let split = compute(weight(&slice), move || partition::split(&shape, slice));
             self.splitting.push_back(Task::spawn(split));
             let arrays = (self.rows.piles.len() * batch.num_columns()).max(1);
-            while self.splitting.len() > (parallelism() / 2).min(SPLITTING_ARRAYS / arrays)
+            while self.splitting.len() > (self.threads / 2).min(SPLITTING_ARRAYS / arrays)
                 || self.splitting.front().is_some_and(Task::is_finished)
             {
                 self.collect_shares().await?;
@@ -281,7 +290,7 @@ impl Writer {
             let bytes = encode::size(&group);
             Ok((key, Pile { partition: rows.partition, items: vec![group], bytes }))
         })));
-        while self.encoding.len() > parallelism()
+        while self.encoding.len() > self.threads
             || self.encoding.front().is_some_and(Task::is_finished)
         {
             self.collect_group().await?;
@@ -316,7 +325,7 @@ impl Writer {
 
     async fn upload(&mut self, groups: Pile<Group>) -> Result<()> {
         while (self.uploading.len() >= MOST_UPLOADS
-            || self.uploading.iter().map(|(bytes, _)| bytes).sum::<u64>() > UPLOADING_BYTES)
+            || self.uploading.iter().map(|(bytes, _)| bytes).sum::<u64>() > self.uploading_bytes)
             && let Some((_, oldest)) = self.uploading.pop_front()
         {
             self.files.push(oldest.await?);

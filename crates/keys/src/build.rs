@@ -28,8 +28,9 @@ const PROBE_EVERY: Duration = Duration::from_hours(1);
 const PROBES_AT_ONCE: usize = 16;
 /// A job of fewer entries never waits behind large ones.
 const LARGE_JOB: u64 = 256 << 10;
-/// How many large builds and merges a process runs at once. Each holds about 200 MB.
+/// How many large builds and merges a process runs at once, if it has the memory.
 const LARGE_JOBS_AT_ONCE: usize = 4;
+const LARGE_JOB_BYTES: u64 = 200 << 20;
 const STEPS_AT_ONCE: usize = LARGE_JOBS_AT_ONCE;
 /// A build is not cut into steps of fewer sorts than this.
 const LEAST_INPUTS: usize = 4;
@@ -54,7 +55,11 @@ impl Capacity {
     /// Only the first call counts.
     pub fn allow(&self, bytes: u64, sizes: Sizes) {
         let sorts = bytes / SORTED_ENTRY_BYTES / sizes.sort_entries as u64;
-        self.sorts.get_or_init(|| Semaphore::new(sorts.min(u32::MAX.into()) as usize));
+        self.sorts.get_or_init(|| {
+            let jobs = bytes.div_ceil(LARGE_JOB_BYTES).clamp(1, LARGE_JOBS_AT_ONCE as u64);
+            self.large_jobs.forget_permits(LARGE_JOBS_AT_ONCE - jobs as usize);
+            Semaphore::new(sorts.min(u32::MAX.into()) as usize)
+        });
     }
 }
 

@@ -9,6 +9,7 @@ use ledgerline_bucket::{
     Bucket, Env, Objects, Policy, ReadLimiter, Surroundings, first_mount_of, is_switched_on,
 };
 use ledgerline_commit::Writer;
+use ledgerline_data::memory::Allowance;
 use ledgerline_data::{Cache, Folder, Source, cache, define};
 use ledgerline_format::note::{Author, Note};
 use ledgerline_format::{Change, DataFile, Location};
@@ -16,6 +17,7 @@ use ledgerline_keys::Indexes;
 use ledgerline_log::{Logs, Observed};
 use ledgerline_relay::{Network, Router};
 
+use crate::compact::Budget;
 use crate::notes::{this_host, this_user};
 use crate::outside::Outside;
 use crate::transaction::{Habits, RecentTables};
@@ -50,7 +52,7 @@ pub struct Options {
     /// memory limit. Handles that give the same size share it. If none is given, [`Lake::open`]
     /// takes 4 GB for a lake in a bucket, and a folder and [`Lake::new`] do without.
     pub cache: Option<u64>,
-    /// The memory that its SQL and its cache go by, if that is less than the process may have.
+    /// The memory that its SQL, its cache and its compactions go by, if that is less than the process may have.
     pub memory_limit: Option<u64>,
     /// A checkpoint is due after this many positions of a log.
     pub checkpoint_every: u64,
@@ -173,6 +175,7 @@ struct Shared {
     indexes: Indexes,
     cache: Option<Cache>,
     memory_limit: Option<u64>,
+    budget: OnceLock<Budget>,
     habits: Habits,
     recent: RecentTables,
     handle: OnceLock<u64>,
@@ -237,7 +240,7 @@ impl Lake {
         };
         let logs = Logs::with_observed(objects, manifest_shape, observed);
         let writer = Writer::new(logs, router.clone(), options);
-        let (habits, recent, handle) = Default::default();
+        let (budget, habits, recent, handle) = Default::default();
         Self(
             Arc::new(Shared {
                 uri,
@@ -248,6 +251,7 @@ impl Lake {
                 indexes,
                 cache,
                 memory_limit,
+                budget,
                 habits,
                 recent,
                 handle,
@@ -295,6 +299,11 @@ impl Lake {
     /// Its [`Options::memory_limit`].
     pub fn memory_limit(&self) -> Option<u64> {
         self.0.memory_limit
+    }
+
+    /// The memory that all its compactions share.
+    pub(crate) fn budget(&self) -> &Budget {
+        self.0.budget.get_or_init(|| Budget::of(Allowance::now().within(self.memory_limit())))
     }
 
     /// A handle whose commits also have this note in their history.

@@ -35,7 +35,7 @@ use tokio::time::{Instant, timeout};
 
 use self::schedule::Pace;
 pub use self::status::{TableFindings, status, status_after};
-use self::table::{Places, TableState, maintain_log};
+use self::table::{Places, TableState, chores_at_once, maintain_log};
 use self::watch::Watch;
 
 const IDLE_REQUESTS_A_SECOND: f64 = 100.0;
@@ -158,6 +158,7 @@ impl Maintainer {
     ///
     /// A table that fails does not hold up the others. The first error comes back at the end.
     pub async fn once(&self, progress: impl Fn(u64, u64)) -> Result<MaintainReport> {
+        index::make_room(&self.0.lake);
         let tables = self.0.lake.tables().await?;
         self.0.lake.writer().require_writable_lake().await?;
         let (total, mut done, mut failures) =
@@ -165,7 +166,7 @@ impl Maintainer {
         self.0.places.report.lock().tables = total;
         let visit = async |table| self.visit(&mut TableState::new(table, true)).await;
         let mut visits = stream::iter(Vec::from_iter(tables.into_iter().map(visit)))
-            .buffer_unordered(VISITS_AT_ONCE);
+            .buffer_unordered(chores_at_once());
         while let Some(result) = visits.next().await {
             failures.note(result)?;
             done += 1;

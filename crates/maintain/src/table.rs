@@ -10,6 +10,7 @@ use ledgerline::{
 };
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_commit::Writer;
+use ledgerline_data::memory::Allowance;
 use ledgerline_format::{Action, LogId, Position, Throttle};
 use ledgerline_log::{Floors, Head, Log, Need};
 use parking_lot::Mutex;
@@ -24,11 +25,17 @@ use super::resolver::{Backlog, Resolver};
 use super::schedule::Pace;
 use super::{BacklogLimits, MaintainReport, schedule};
 
-/// Each may hold some hundreds of megabytes.
+/// Their jobs also wait for memory, of which they share a part of the process's.
 const COMPACTIONS_AT_ONCE: usize = 8;
 /// With the compactions, they leave some of the visits to other chores.
 const VACUUMS_AT_ONCE: usize = 32;
-const RESOLVES_AT_ONCE: usize = 64;
+/// A resolve or a small build of an index may hold tens of megabytes, and asks for none.
+const MEMORY_PER_CHORE: u64 = 128 << 20;
+
+/// How many of those may run at once.
+pub fn chores_at_once() -> usize {
+    (Allowance::now().limit() / MEMORY_PER_CHORE).clamp(4, 64) as usize
+}
 
 /// The places that the chores of all a maintainer's tables share, and the report that they add to.
 #[derive(Debug)]
@@ -51,7 +58,7 @@ impl Places {
             compactions: Gate::new(COMPACTIONS_AT_ONCE),
             vacuums: Gate::new(VACUUMS_AT_ONCE),
             light: Semaphore::new(COMPACTIONS_AT_ONCE),
-            resolves: Semaphore::new(RESOLVES_AT_ONCE),
+            resolves: Semaphore::new(chores_at_once()),
             room,
             limits,
             report,

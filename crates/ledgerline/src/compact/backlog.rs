@@ -29,7 +29,7 @@ impl TableView {
         if !is_auto_compacted(self.definition()) || self.log_view().totals().await?.files < least {
             return Ok((0, 0));
         }
-        let target_bytes = Settings::new(&CompactOptions::background(), self.shape())?.target_bytes;
+        let target_bytes = Settings::new(&CompactOptions::background(), self)?.target_bytes;
         let now = self.table().lake().logs().objects().now();
         let rules = Rules { effort: Effort::Background, target_bytes, now };
         let small = self.log_view().small_files(rules.enough_bytes()).await?;

@@ -7,15 +7,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::BoxFuture;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_commit::explain;
-use ledgerline_data::{ROW_ID_COLUMN, Reader, WriteOptions, Writer};
+use ledgerline_data::{ROW_ID_COLUMN, Reader, WriteOptions, Writer, parallelism};
 use ledgerline_format::{Action, Basis, Change, DataFile, IdSet, LEASE, Refusal, Reservation};
 use ledgerline_manifest::attach_ids;
 
+use super::budget::{Grant, Need};
 use super::plan::{self, Group};
 use super::{CompactReport, Settings, sort};
 use crate::{Error, LiveFile, Operation, Plan, Result, TableView};
 
-const GROUPS_AT_ONCE: usize = 16;
 /// In the background, a large merge reads with one thread in so many. With all of them it would take
 /// every core and much of the store for a moment, and hold up commits.
 const BACKGROUND_SHARE: usize = 8;
@@ -28,6 +28,7 @@ pub struct Job<'a> {
     settings: &'a Settings,
     groups: Vec<Group>,
     reservation: Reservation,
+    need: Need,
     written: AtomicU64,
 }
 
@@ -38,12 +39,19 @@ impl<'a> Job<'a> {
         files.optimize();
         let reservation =
             Reservation { id, files, seen: view.version(), lock: None, throttle: None };
-        Self { view, settings, groups, reservation, written: AtomicU64::new(0) }
+        let need = view.table().lake.budget().need(&groups, view.definition(), settings);
+        Self { view, settings, groups, reservation, need, written: AtomicU64::new(0) }
+    }
+
+    async fn memory(&self) -> Result<Grant<'a>> {
+        self.view.table().lake.budget().grant(self.need, self.settings.is_light).await
     }
 
     /// Losing to another compactor or commit is no error: the report tells of it.
     pub fn run(self) -> BoxFuture<'a, Result<CompactReport>> {
         Box::pin(async move {
+            // First, so that other compactors may take its files while it waits.
+            let memory = self.memory().await?;
             if !self.reserve(self.reservation.clone()).await? {
                 return Ok(CompactReport { yielded: 1, ..CompactReport::default() });
             }
@@ -52,6 +60,7 @@ impl<'a> Job<'a> {
                 result = self.rewrite() => result.map(Some),
                 () = self.renew() => Ok(None),
             };
+            drop(memory);
             let result = match rewritten {
                 Ok(Some((add, dropped))) => self.commit(add, dropped).await.map(Some),
                 other => other.map(|_| None),
@@ -98,8 +107,14 @@ impl<'a> Job<'a> {
         self.copy_without(self.view.marked_in(self.groups.concat()).await?.dead).await
     }
 
-    /// The same for any rows that are to be left out. It neither reserves nor commits.
-    pub async fn copy_without(&self, dead: Arc<IdSet>) -> Result<(Vec<DataFile>, IdSet)> {
+    /// The same for any rows that are to be left out, once it has the memory. It neither reserves
+    /// nor commits.
+    pub async fn copy_in_turn(&self, dead: Arc<IdSet>) -> Result<(Vec<DataFile>, IdSet)> {
+        let _memory = self.memory().await?;
+        self.copy_without(dead).await
+    }
+
+    async fn copy_without(&self, dead: Arc<IdSet>) -> Result<(Vec<DataFile>, IdSet)> {
         let mut files = self.groups.concat();
         files.retain(|live| dead.range_cardinality(live.row_range()) > 0);
         let plans = self.groups.iter().map(|g| Plan {
@@ -108,7 +123,7 @@ impl<'a> Job<'a> {
             superseded: None,
         });
         let writes = Vec::from_iter(plans.map(|plan| self.write(plan)));
-        let writes = stream::iter(writes).buffered(GROUPS_AT_ONCE).try_concat();
+        let writes = stream::iter(writes).buffered(self.need.groups).try_concat();
         let (add, ids) = futures::try_join!(writes, self.view.row_ids(&files))?;
         let dropped = ids & &*dead;
         self.check_rows(&self.groups.concat(), &add, &dropped)?;
@@ -122,8 +137,9 @@ impl<'a> Job<'a> {
         let reader = Reader::new(shape, &columns, None)?;
         let is_large = plan.files.len() > 1 && plan::bytes(&plan.files) >= settings.target_bytes;
         let least = if settings.is_background && is_large { BACKGROUND_SHARE } else { 1 };
-        let reader =
-            reader.one_of(self.groups.len().clamp(least, GROUPS_AT_ONCE)).opening(share.max(8));
+        let threads = self.need.threads;
+        let reader = reader.one_of(parallelism().div_ceil(threads).max(least));
+        let reader = reader.opening(share.max(8));
 
         // A group a little over the target makes one file, rather than one and a sliver.
         let target = settings.target_bytes;
@@ -139,12 +155,11 @@ impl<'a> Job<'a> {
         let mut batches = match settings.sort_by.as_slice() {
             [] => read(),
             columns => {
-                sort::sorted(read, schema, columns, &settings.sort_memory, self.groups.len())
-                    .await?
+                sort::sorted(read, schema, columns, &settings.sort_memory, self.need.groups).await?
             }
         };
         let folder = table.lake().folder(table.id()).await?;
-        let mut writer = Writer::new(folder, shape.clone(), options)?;
+        let mut writer = Writer::new(folder, shape.clone(), options)?.frugal(threads);
         while let Some(batch) = batches.try_next().await? {
             writer.write_shaped(&batch).await?;
         }

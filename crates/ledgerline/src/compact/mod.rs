@@ -4,6 +4,7 @@
 //! order. Each job reserves its files in the log first, so any number of runs can share a table.
 
 mod backlog;
+mod budget;
 pub(crate) mod by_writers;
 mod doomed;
 mod job;
@@ -20,11 +21,12 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
-use ledgerline_data::{Shape, Task};
+use ledgerline_data::Task;
 use ledgerline_format::IdSet;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+pub(crate) use self::budget::Budget;
 use self::doomed::Doomed;
 use self::job::Job;
 pub use self::plan::RIPE_AGE;
@@ -67,12 +69,13 @@ pub enum Effort {
 #[derive(Clone, Debug)]
 pub struct CompactOptions {
     /// How long files should be. By default the table's `target-bytes` property, or 128 MiB.
+    /// They are shorter in a process that has under 24 times as much memory.
     pub target_bytes: Option<u64>,
     /// Rewrites every partition in the order of these columns. In the background it orders only
     /// what is rewritten anyway, as the table's `sort-by` property always does.
     pub sort_by: Vec<String>,
-    /// A sort that needs more memory than this spills to the temporary folder. It does take room
-    /// for a few of its longest rows, whatever this says.
+    /// A sort that needs more memory than this, or than a sixteenth of the process's, spills to the
+    /// temporary folder. It does take room for a few of its longest rows, whatever this says.
     pub sort_memory_bytes: usize,
     /// How much to rewrite.
     pub effort: Effort,
@@ -141,10 +144,12 @@ struct Settings {
     sort_by: Vec<String>,
     sort_memory: sort::Memory,
     is_background: bool,
+    is_light: bool,
 }
 
 impl Settings {
-    fn new(options: &CompactOptions, shape: &Shape) -> Result<Self> {
+    fn new(options: &CompactOptions, view: &TableView) -> Result<Self> {
+        let (shape, budget) = (view.shape(), view.table().lake.budget());
         let property = |name| shape.definition().properties.get(name);
         let preferred = || property("target-bytes").map_or(Some(TARGET_BYTES), |n| n.parse().ok());
         let target_bytes = options.target_bytes.or_else(preferred).filter(|bytes| *bytes > 0);
@@ -159,10 +164,11 @@ impl Settings {
             sort_by = names.map(str::to_owned).collect();
         }
         Ok(Self {
-            target_bytes,
+            target_bytes: budget.target_within(target_bytes),
             sort_by,
-            sort_memory: sort::Memory::new(options.sort_memory_bytes),
+            sort_memory: budget.sort_within(options.sort_memory_bytes),
             is_background: options.effort == Effort::Background,
+            is_light: false,
         })
     }
 }
@@ -224,7 +230,8 @@ impl Compactor {
         while setbacks < MOST_SETBACKS
             && (!self.is_automatic || is_auto_compacted(view.definition()))
         {
-            let settings = Settings::new(&self.options, view.shape())?;
+            let settings =
+                Settings { is_light: self.is_light, ..Settings::new(&self.options, &view)? };
             let reservations = self.reservations().await?;
             let jobs = self.survey(&view, &settings, horizon, &reservations, &doomed).await?;
             if jobs.is_empty() && !doomed.is_empty() {
@@ -274,8 +281,7 @@ impl Compactor {
         if view.log_view().totals().await?.files < least {
             return Ok(0);
         }
-        let (settings, horizon) =
-            (Settings::new(&self.options, view.shape())?, Horizon::of(&view).await?);
+        let (settings, horizon) = (Settings::new(&self.options, &view)?, Horizon::of(&view).await?);
         let jobs = self.survey(&view, &settings, horizon, &[], &Doomed::default()).await?;
         Ok(jobs.iter().flatten().flatten().count() as u64)
     }

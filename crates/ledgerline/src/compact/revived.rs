@@ -12,7 +12,7 @@ use ledgerline_format::{DataFile, IdSet};
 use super::job::Job;
 use super::plan::{Dropped, Rules};
 use super::survey::COUNTS_AT_ONCE;
-use super::{CompactOptions, JOBS_AT_ONCE, Settings, TARGET_BYTES, sort};
+use super::{CompactOptions, JOBS_AT_ONCE, Settings, TARGET_BYTES};
 use crate::{LiveFile, Result, TableView};
 
 impl TableView {
@@ -42,14 +42,13 @@ impl TableView {
         files: Vec<LiveFile>,
         dead: IdSet,
     ) -> Result<(Vec<DataFile>, IdSet)> {
-        let CompactOptions { sort_by, sort_memory_bytes, effort, .. } = CompactOptions::default();
-        let (sort_memory, dead) = (sort::Memory::new(sort_memory_bytes), Arc::new(dead));
-        let settings =
-            Settings { target_bytes: TARGET_BYTES, sort_by, sort_memory, is_background: false };
-        let rules = Rules { effort, target_bytes: TARGET_BYTES, now: self.timestamp() };
+        let options = CompactOptions { target_bytes: Some(TARGET_BYTES), ..Default::default() };
+        let settings = Settings { sort_by: Vec::new(), ..Settings::new(&options, self)? };
+        let (effort, dead) = (options.effort, Arc::new(dead));
+        let rules = Rules { effort, target_bytes: settings.target_bytes, now: self.timestamp() };
         let jobs = rules.jobs(files.into_iter().map(|live| vec![live]).collect());
         let jobs = Vec::from_iter(jobs.into_iter().map(|job| Job::new(self, &settings, job)));
-        let copies = Vec::from_iter(jobs.iter().map(|job| job.copy_without(dead.clone())));
+        let copies = Vec::from_iter(jobs.iter().map(|job| job.copy_in_turn(dead.clone())));
         let mut copies = stream::iter(copies).buffered(JOBS_AT_ONCE);
         let (mut files, mut dropped) = (Vec::new(), IdSet::new());
         while let Some((more_files, more_dropped)) = copies.try_next().await? {

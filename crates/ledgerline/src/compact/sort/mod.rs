@@ -50,6 +50,10 @@ impl Memory {
         Self { shares, share_bytes: bytes / shares, free: Semaphore::new(shares).into() }
     }
 
+    pub fn bytes(&self) -> u64 {
+        (self.shares * self.share_bytes) as u64
+    }
+
     /// Waits for the part that falls to one of so many sorts, and says how many bytes that is.
     async fn take(&self, sorts: usize) -> Result<(OwnedSemaphorePermit, usize)> {
         let shares = (self.shares / sorts.max(1)).max(1);
