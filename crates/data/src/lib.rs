@@ -77,7 +77,7 @@ pub use partition::{apply as apply_transform, partition_text};
 pub use portable::{
     FileForm, copy_fits, file_form, holds_odd_floats, is_inside_int32, portable_copy,
 };
-pub use properties::{check_property_name, is_foreign_setting};
+pub use properties::{check_property_name, chosen_erasure_age, is_foreign_setting};
 pub use read::{Batches, FileBatches, Positions, Reader};
 pub use row_hashes::row_hashes;
 pub use seal::{check_seal, seal, seal_parts};

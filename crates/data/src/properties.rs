@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
+use std::time::Duration;
 
 use ledgerline_format::subscriber::HOLD;
 use ledgerline_format::{Definition, Result};
@@ -9,12 +10,14 @@ use ledgerline_format::{Definition, Result};
 use crate::define::column;
 use crate::invalid;
 
+const ERASURE_AGE: &str = "erasure-age";
 /// The properties that Ledgerline acts on.
-const KNOWN: [&str; 9] = [
+const KNOWN: [&str; 10] = [
     "auto-compact",
     "bounds-columns",
     "carry-files",
     "compression",
+    ERASURE_AGE,
     "key-index",
     "open-parts",
     "sort-by",
@@ -86,6 +89,9 @@ pub fn check(before: &BTreeMap<String, String>, next: &Definition) -> Result<()>
                 "true or false"
             }
             HOLD if value.parse::<u32>().is_err() => "a number of seconds",
+            ERASURE_AGE if chosen_erasure_age(next).is_none() => {
+                "a span of time, such as 365d, or never"
+            }
             "target-bytes" if value.parse::<NonZeroU64>().is_err() => "a positive number",
             "ledgerline.incremental-commits" if value.parse::<u64>().is_err() => "a count",
             "sort-by" if !value.is_empty() && !are_columns(value) => {
@@ -99,6 +105,14 @@ pub fn check(before: &BTreeMap<String, String>, next: &Definition) -> Result<()>
         return Err(invalid(format!("`{name}` must be {wanted}, and not {value:?}")));
     }
     Ok(())
+}
+
+/// How old a table lets a file with a deleted value get, if it says. `never` is the longest span.
+pub fn chosen_erasure_age(definition: &Definition) -> Option<Duration> {
+    match definition.properties.get(ERASURE_AGE)? {
+        text if text.eq_ignore_ascii_case("never") => Some(Duration::MAX),
+        text => humantime::parse_duration(text).ok().filter(|age| !age.is_zero()),
+    }
 }
 
 /// Whether a property is another format's setting, which has no effect here.

@@ -13,6 +13,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_data::chosen_erasure_age;
 use ledgerline_format::{ColumnId, Field, IdSet, Location, Type, Value};
 
 use super::Effort;
@@ -38,7 +39,8 @@ const PRESSED_SHARE: Range<f64> = 0.3..0.7;
 const FILLING_SHARE: u64 = 8;
 /// One sort takes in at most this many times a job's files and bytes.
 const SORT_SPAN: usize = 64;
-const LONGEST_ERASURE_AGE: Duration = Duration::from_hours(28 * 24);
+/// Unless a table chooses its own.
+pub const LONGEST_ERASURE_AGE: Duration = Duration::from_hours(28 * 24);
 
 /// Files of one partition, in load order, that are written out as one.
 pub type Group = Vec<LiveFile>;
@@ -201,7 +203,8 @@ impl Rules {
 
 /// A file keeps deleted values until it is this old, so none is rewritten more often for their sake.
 pub fn erasure_age(definition: &Definition) -> Duration {
-    definition.retention.max(definition.grace).min(LONGEST_ERASURE_AGE)
+    let usual = definition.retention.max(definition.grace).min(LONGEST_ERASURE_AGE);
+    chosen_erasure_age(definition).unwrap_or(usual)
 }
 
 /// The fields, at any depth, that a table has had and no longer has.

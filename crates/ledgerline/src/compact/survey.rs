@@ -15,6 +15,7 @@ use crate::{LiveFile, Result, TableView, Time};
 /// or for a search.
 const CHEAP_TO_LIST: u64 = 4096;
 /// A *search* misses no file that is due to be erased. There are so many in a [`plan::erasure_age`].
+/// It also finds the worn files of a large table, so a long age does not make it rarer.
 const SEARCHES: u32 = 16;
 const LIGHT_BYTES: u64 = 32 << 20;
 pub const COUNTS_AT_ONCE: usize = 16;
@@ -121,7 +122,8 @@ impl Surveyor {
             dead &= doomed;
         }
         let (definition, now) = (view.definition(), rules.now);
-        let (dropped, rest) = (Dropped::from(definition), plan::erasure_age(definition) / SEARCHES);
+        let dropped = Dropped::from(definition);
+        let rest = plan::erasure_age(definition).min(plan::LONGEST_ERASURE_AGE) / SEARCHES;
         let searches = rules.effort != Effort::Background
             || self.searched.is_none_or(|last| now.since(last).max(last.since(now)) >= rest);
         let has_deleted = !dead.is_empty() || !dropped.is_empty();

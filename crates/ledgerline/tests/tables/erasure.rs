@@ -276,6 +276,45 @@ async fn a_default_compaction_rewrites_a_file_for_one_deleted_row_once_it_is_old
     }
 }
 
+async fn with_erasure_age(world: &World, age: &str) -> Table {
+    let table = one_file(world, "email", TableOptions::default()).await;
+    let properties = [("erasure-age".to_owned(), Some(age.to_owned()))].into();
+    table.configure(None, None, None, properties).await.unwrap();
+    table
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_table_chooses_how_old_a_file_with_a_deleted_row_may_get() {
+    for (age, days) in [("3d", 3), ("365d", 365)] {
+        let table = with_erasure_age(&World::new(24), age).await;
+        table.delete_keys(emails(&[SECRET])).await.unwrap();
+        for (days, dropped) in [(days - 1, 0), (2, 1)] {
+            sleep(days * DAY).await;
+            let report = table.compact(CompactOptions::default()).await.unwrap();
+            assert_eq!(report.rows_dropped, dropped, "{age}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_table_that_asks_for_no_erasure_is_rewritten_only_when_it_is_worn_or_told_to() {
+    let world = World::new(25);
+    let table = with_erasure_age(&world, "never").await;
+    let maintainer = Maintainer::new(&process(&world));
+    for month in 1..=20 {
+        assert_eq!(maintainer.report().compaction.bytes_written, 0, "month {month}");
+        table.delete_keys(emails(&[&format!("a{month}")])).await.unwrap();
+        sleep(30 * DAY).await;
+        maintainer.run(sleep(HOUR)).await.unwrap();
+    }
+    assert_eq!(maintainer.report().compaction.rows_dropped, 20, "a fifth is dead");
+
+    table.delete_keys(emails(&[SECRET])).await.unwrap();
+    table.compact(CompactOptions { effort: Effort::Full, ..Default::default() }).await.unwrap();
+    wait_out(&table, 62 + ERASURE_DAYS, u32::MAX).await;
+    assert_eq!(places(&world).await, [].into());
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_full_compaction_rewrites_just_the_files_that_hold_a_dropped_field() {
     let table = one_file(&World::new(23), "street", TableOptions::default()).await;
