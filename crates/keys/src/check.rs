@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
+use ledgerline_bucket::Hedging;
 use ledgerline_format::{Error, FileId, FileName, Result, layout};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::part::{Entry, Part};
 use crate::root::{Live, Run};
-use crate::{Index, KeySource, compute};
+use crate::{Index, KeySource, compute, directory};
 
 /// For each file, a sum over its entries that does not depend on their order.
 #[derive(Default)]
@@ -90,7 +91,13 @@ impl Index {
         for part in &run.parts {
             let entries = self.store.entries(*part, part.all_blocks()).await?;
             let is_sorted = last.iter().chain(&entries).is_sorted_by(|a, b| a < b);
-            if !is_sorted || *part != Part::describe(part.name, part.block_entries, &entries) {
+            let described = Part::describe(part.name, part.block_entries, &entries);
+            if !is_sorted
+                || *part != described.with_directory(part.has_directory)
+                || part.has_directory
+                    && self.store.get(part, directory::bytes(part, true), Hedging::Idle).await?
+                        != directory::encode(part, &entries)
+            {
                 return Err(Error::corrupt(
                     &self.store.key(part),
                     "it is not as the root describes it",

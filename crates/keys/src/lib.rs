@@ -10,13 +10,14 @@
 //! lost one or a damaged run therefore costs time, and never changes an answer.
 //! `spec/format-index.md` is the specification.
 //!
-//! `part` and `root` are the formats and their rules, with no I/O. `store` and `disk` move parts.
+//! `part`, `directory` and `root` are the formats and their rules, with no I/O. `store` and `disk` move parts.
 //! `lookup`, `build` and `check` are what an [`Index`] does. `memory` is a resolver's own map of keys.
 
 #![warn(clippy::disallowed_methods)]
 
 mod build;
 mod check;
+mod directory;
 mod disk;
 mod lookup;
 mod memory;
@@ -36,6 +37,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::build::{Builder, Capacity};
+use crate::directory::Directories;
 use crate::disk::Disk;
 use crate::root::Root;
 use crate::store::Store;
@@ -109,6 +111,7 @@ pub struct Indexes {
     objects: Objects,
     sizes: Sizes,
     disk: Arc<Disk>,
+    directories: Arc<Directories>,
     capacity: Arc<Capacity>,
     open: Arc<Mutex<LruCache<TableId, Arc<Index>>>>,
 }
@@ -120,6 +123,7 @@ impl Indexes {
             objects,
             sizes,
             disk: Arc::default(),
+            directories: Arc::default(),
             capacity: Arc::default(),
             open: Arc::new(Mutex::new(LruCache::unbounded())),
         }
@@ -143,10 +147,10 @@ impl Indexes {
 
     /// One table's index, which may be empty. Makes no request.
     pub fn of(&self, table: TableId) -> Arc<Index> {
-        let Self { objects, sizes, disk, capacity, .. } = self.clone();
+        let Self { objects, sizes, disk, directories, capacity, .. } = self.clone();
         let new = || {
             Arc::new(Index {
-                store: Store { objects, table, sizes, disk },
+                store: Store { objects, table, sizes, disk, directories },
                 root: Mutex::default(),
                 damaged: Mutex::default(),
                 builder: Builder::new(capacity),

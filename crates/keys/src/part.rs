@@ -1,7 +1,8 @@
 //! A part: one object of a run, which holds sorted entries of equal length in checksummed blocks.
 //!
-//! A part has no directory. Hashes are evenly spread, so a straight line from its first hash to
-//! its last nearly gives an entry's place, and the part records how far that line ever errs.
+//! Hashes are evenly spread, so a straight line from its first hash to its last nearly gives an
+//! entry's place, and the part records how far that line ever errs. That finds a few keys in one
+//! round of requests. For more, the part ends in a [directory](crate::directory).
 
 use std::ops::Range;
 
@@ -9,8 +10,10 @@ use crc32c::{crc32c, crc32c_append};
 use ledgerline_format::{FileId, FileName, RowId};
 use serde::{Deserialize, Serialize};
 
+use crate::directory;
+
 const HASH_BYTES: usize = 16;
-const CHECKSUM_BYTES: usize = 4;
+pub const CHECKSUM_BYTES: usize = 4;
 /// Keeps a hostile root from asking for all of memory.
 const MOST_ENTRIES: u32 = 1 << 24;
 
@@ -56,6 +59,9 @@ pub struct Part {
     /// The furthest that an entry lies before its estimated place, and after it.
     before: u32,
     after: u32,
+    /// Those of the first format have none.
+    #[serde(default)]
+    pub has_directory: bool,
 }
 
 impl Part {
@@ -73,6 +79,7 @@ impl Part {
             last,
             before: 0,
             after: 0,
+            has_directory: true,
         };
         for (place, entry) in (0..).zip(entries) {
             let estimate = part.estimate(prefix(entry.hash));
@@ -85,9 +92,13 @@ impl Part {
         part
     }
 
-    /// The bytes of the entries that it describes.
+    pub fn with_directory(self, has_directory: bool) -> Self {
+        Self { has_directory, ..self }
+    }
+
+    /// The bytes of the entries that it describes, and of their directory.
     pub fn encode(&self, entries: &[Entry]) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(self.bytes(&self.all_blocks()).end as usize + 8);
+        let mut bytes = Vec::with_capacity(directory::bytes(self, true).end as usize + 8);
         for (block, entries) in (0..).zip(entries.chunks(self.block_entries as usize)) {
             let start = bytes.len();
             for entry in entries {
@@ -100,6 +111,7 @@ impl Part {
             let checksum = self.checksum(block, &bytes[start..]);
             bytes.extend_from_slice(&checksum);
         }
+        bytes.extend(directory::encode(self, entries));
         bytes
     }
 
@@ -151,7 +163,7 @@ impl Part {
     }
 
     /// The name and the number are summed too, so that a block is good only in its own place.
-    fn checksum(&self, block: u32, entries: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    pub fn checksum(&self, block: u32, entries: &[u8]) -> [u8; CHECKSUM_BYTES] {
         let place = crc32c_append(crc32c(&self.name.origin.to_le_bytes()), &block.to_le_bytes());
         crc32c_append(place, entries).to_le_bytes()
     }
@@ -273,6 +285,10 @@ mod tests {
         ]
     }
 
+    fn blocks_of(part: &Part, entries: &[Entry]) -> Vec<u8> {
+        part.encode(entries)[..part.bytes(&part.all_blocks()).end as usize].to_vec()
+    }
+
     fn entries() -> impl Strategy<Value = Vec<Entry>> {
         let number = || (any::<u64>(), 0..64_u32).prop_map(|(bits, shift)| bits >> shift);
         let entry = (hash(), number(), 0..2_u64, number())
@@ -289,7 +305,7 @@ mod tests {
             limits in (0..400_usize, 0..2000_usize),
         ) {
             let part = Part::describe(NAME, block, &entries);
-            let bytes = part.encode(&entries);
+            let bytes = blocks_of(&part, &entries);
             let whole = part.open(&part.all_blocks(), &bytes).unwrap();
             prop_assert!(part.is_valid() && whole.entries().eq(entries.iter().copied()));
 
@@ -311,9 +327,26 @@ mod tests {
         }
 
         #[test]
+        fn a_directory_rules_out_no_entry_and_its_damage_is_noticed(
+            entries in entries(),
+            (block, at, bit) in (1..9_u32, any::<prop::sample::Index>(), 0..8_u8),
+        ) {
+            let part = Part::describe(NAME, block, &entries);
+            let mut bytes = part.encode(&entries).split_off(directory::bytes(&part, true).start as usize);
+            let whole = directory::Directory::open(&part, &bytes, true).unwrap();
+            for (place, entry) in (0..).zip(&entries) {
+                prop_assert!(whole.may_hold(entry.hash) && whole.blocks_of(entry.hash).contains(&(place / block)));
+            }
+            let at = at.index(bytes.len());
+            prop_assert!(directory::Directory::open(&part, &bytes[..at], true).is_err());
+            bytes[at] ^= 1_u8 << bit;
+            prop_assert!(directory::Directory::open(&part, &bytes, true).is_err());
+        }
+
+        #[test]
         fn damage_is_noticed(entries in entries(), at in any::<prop::sample::Index>(), bit in 0..8_u8) {
             let part = Part::describe(NAME, 4, &entries);
-            let (mut bytes, all) = (part.encode(&entries), part.all_blocks());
+            let (mut bytes, all) = (blocks_of(&part, &entries), part.all_blocks());
             let (at, other) = (at.index(bytes.len()), FileName { origin: 3, ..NAME });
             prop_assert!(part.open(&all, &bytes[..at]).is_err());
             let elsewhere = Part { name: other, ..part };

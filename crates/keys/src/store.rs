@@ -11,6 +11,7 @@ use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{Error, FileName, Result, TableId, codec};
 use tokio::task::JoinSet;
 
+use crate::directory::{self, Directories, Directory};
 use crate::disk::{Disk, Local};
 use crate::part::{Blocks, Entry, Part};
 use crate::root::{Root, Run};
@@ -30,6 +31,7 @@ pub struct Store {
     pub table: TableId,
     pub sizes: Sizes,
     pub disk: Arc<Disk>,
+    pub directories: Arc<Directories>,
 }
 
 impl Store {
@@ -58,14 +60,27 @@ impl Store {
         hedging: Hedging,
         take: impl FnOnce(Blocks<'_>, &[u8]) -> T + Send + 'static,
     ) -> Result<T> {
-        let key = self.key(&part);
-        let object = self.objects.get(&key, Some(part.bytes(&blocks)), hedging).await?;
-        let bytes = object.ok_or_else(|| Error::missing(&key))?.bytes;
+        let (key, bytes) = (self.key(&part), self.get(&part, part.bytes(&blocks), hedging).await?);
         compute(blocks.len() * part.block_entries as usize, move || {
             let damaged = |_| Error::corrupt(&key, "a block's checksum does not match");
             Ok(take(part.open(&blocks, &bytes).map_err(damaged)?, &bytes))
         })
         .await
+    }
+
+    pub async fn get(&self, part: &Part, range: Range<u64>, hedging: Hedging) -> Result<Bytes> {
+        let key = self.key(part);
+        let object = self.objects.get(&key, Some(range), hedging).await?;
+        Ok(object.ok_or_else(|| Error::missing(&key))?.bytes)
+    }
+
+    /// Fetches a part's fences and perhaps its tags, and remembers them.
+    pub async fn directory(&self, part: Part, with_tags: bool) -> Result<Arc<Directory>> {
+        let bytes = self.get(&part, directory::bytes(&part, with_tags), Hedging::Normal).await?;
+        let damaged = |_| Error::corrupt(&self.key(&part), "its directory is damaged");
+        let directory = Arc::new(Directory::open(&part, &bytes, with_tags).map_err(damaged)?);
+        self.directories.update(part.name, |known| known.directory = Some(directory.clone()));
+        Ok(directory)
     }
 
     pub async fn entries(&self, part: Part, blocks: Range<u32>) -> Result<Vec<Entry>> {
@@ -97,11 +112,12 @@ impl Store {
         let encode = compute(entries.len(), move || {
             let part = Part::describe(name, block_entries, &entries);
             let bytes = Bytes::from(part.encode(&entries));
+            let listed = &bytes[..part.bytes(&part.all_blocks()).end as usize];
             if is_hot
                 && disk.has_room()
-                && let Ok(blocks) = part.open(&part.all_blocks(), &bytes)
+                && let Ok(blocks) = part.open(&part.all_blocks(), listed)
             {
-                disk.insert(Local::write(part, &bytes, blocks.fences()));
+                disk.insert(Local::write(part, listed, blocks.fences()));
             }
             Ok((part, bytes))
         });

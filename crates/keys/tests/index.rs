@@ -331,3 +331,36 @@ async fn a_handle_forgets_the_indexes_of_tables_that_it_no_longer_uses() {
     assert_eq!(met.iter().filter(|index| index.strong_count() > 0).count(), 1024);
     assert!(Arc::ptr_eq(&in_use, &indexes.of(TABLE)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn many_keys_cost_a_block_each_and_absent_ones_soon_cost_nothing() {
+    let (world, mut table, keys) = (World::new(9), Table::new(), Modulo(u64::MAX));
+    table.append(1 << 20);
+    let open = || {
+        let bucket = Faulty::new(world.memory.clone(), world.env.clone(), Faults::default());
+        let policy = Policy { hedge: false, ..Policy::default() };
+        let objects = Objects::new(bucket.clone(), world.env.clone(), policy);
+        (Indexes::new(objects, Sizes::USUAL).of(TABLE), bucket)
+    };
+    open().0.extend(&table.live, &keys).await.unwrap();
+
+    let (index, bucket) = open();
+    let find = async |first: u64| {
+        let mut hashes = Vec::from_iter((first..first + 100).map(hash));
+        hashes.sort_unstable();
+        let found = index.find(&hashes, table.live.files.clone(), Reuse::Unlikely).await.unwrap();
+        assert!(found.unindexed.is_empty());
+        let counts = bucket.take_counts();
+        (found.entries.len(), counts.gets, counts.bytes_read)
+    };
+    for first in [0, 500] {
+        let (found, _, bytes) = find(first).await;
+        assert!(found == 100 && bytes < 100 * 5000, "{found} keys took {bytes} bytes");
+    }
+    for first in [2 << 20, 3 << 20] {
+        assert_eq!(find(first).await.0, 0);
+    }
+    let (found, gets, _) = find(4 << 20).await;
+    assert!(found == 0 && gets <= 2, "{gets} requests");
+    assert_eq!(find((1 << 20) - 50).await.0, 50);
+}
