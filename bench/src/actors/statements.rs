@@ -125,6 +125,7 @@ async fn merge(
     joined
         .edit(
             Editing {
+                located: None,
                 operation,
                 claims_keys: true,
                 named_keys,

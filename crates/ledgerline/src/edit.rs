@@ -1,9 +1,11 @@
 //! Changes of rows that a query engine has worked out, as for SQL's `MERGE`.
 
+use std::sync::Arc;
+
 use arrow::array::{ArrayRef, RecordBatch};
 use ledgerline_data::{Assignments, ROW_ID_COLUMN};
 
-use crate::{Alone, Filter, Named, Operation, Result};
+use crate::{Alone, Filter, Located, Named, Operation, Result};
 
 /// Some rows to take away, and some to write.
 #[derive(Clone, Debug)]
@@ -45,6 +47,8 @@ pub struct Editing {
     pub searched: Filter,
     /// It conflicts with any change of the rows that meet this, whatever the isolation.
     pub reads: Option<Filter>,
+    /// Present if every row that it may take away is among these, which spares it a second search.
+    pub located: Option<Arc<Located>>,
     /// Present if its transaction does nothing else, and nobody sees what it reads.
     pub alone: Option<Alone>,
 }

@@ -150,16 +150,21 @@ impl TableView {
         hashes: &'a [u128],
         filter: &'a Filter,
     ) -> BoxFuture<'a, Result<Self>> {
-        Box::pin(self.narrow(hashes, filter))
+        Box::pin(async { Ok(self.narrowed_by_index(hashes, filter).await?.0) })
     }
 
-    async fn narrow(&self, hashes: &[u128], filter: &Filter) -> Result<Self> {
+    /// The same, with every row of those keys, dead or not, in the files that the index covers.
+    pub(crate) async fn narrowed_by_index(
+        &self,
+        hashes: &[u128],
+        filter: &Filter,
+    ) -> Result<(Self, Vec<Entry>)> {
         let mut view = self.clone();
         if self.among.is_some() || !self.gains_by_narrowing() {
-            return Ok(view);
+            return Ok((view, Vec::new()));
         }
         view.among = Some(Arc::new(Named::new(hashes)));
-        let Some(index) = self.key_index() else { return Ok(view) };
+        let Some(index) = self.key_index() else { return Ok((view, Vec::new())) };
         let (files, ()) = futures::try_join!(self.files(filter), index.prepare())?;
         let (Found { entries, indexed, unindexed }, named) =
             futures::try_join!(index.find(hashes, files, Reuse::Unlikely), view.named())?;
@@ -169,12 +174,12 @@ impl TableView {
             |live: &&LiveFile| Unresolved::keys_of(changes, live).is_some_and(<[_]>::is_empty);
         let known = indexed.iter().chain(unindexed.iter().filter(lacks_them).map(|live| live.id));
         let mut positions = Positions::from_iter(known.map(|id| (id, Vec::new())));
-        for Entry { file, position, .. } in entries {
+        for &Entry { file, position, .. } in &entries {
             positions.entry(file).or_default().push(position);
         }
         positions.values_mut().for_each(|rows| rows.sort_unstable());
         view.positions = Arc::new(positions);
-        Ok(view)
+        Ok((view, entries))
     }
 
     /// Narrows it to the keys that a condition names, if no other row can meet it.

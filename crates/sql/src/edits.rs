@@ -18,9 +18,9 @@ use datafusion::logical_expr::{
 };
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::sql::sqlparser::ast;
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use ledgerline::{
-    Alone, Edit, Editing, Filter, Named, NotRedone, Operation, Result, Run, TableView,
+    Alone, Edit, Editing, Filter, Isolation, Named, NotRedone, Operation, Result, Run, TableView,
     TransactionTable,
 };
 use ledgerline_data::ROW_ID_COLUMN;
@@ -94,9 +94,9 @@ pub async fn apply(
         };
     }
     let source = source.ok();
-    let first = match &source {
-        Some(source) => source.narrow(plan.clone(), &view).await?,
-        None => plan.clone(),
+    let (first, located) = match &source {
+        Some(source) => source.narrow(plan.clone(), &view).boxed().await?,
+        None => (plan.clone(), None),
     };
     let (rows, layout) =
         (answer.guard(engine.run_optimized(&first).await?), Arc::new(Layout { old, new }));
@@ -112,8 +112,8 @@ pub async fn apply(
     let alone = run.map(|run| Alone { statement: redone.map(rerun), run });
     let sets = |name: &str| change.branches.iter().any(|branch| branch.may_set(name));
     let claims_keys = key.iter().any(|name| change.operation == Operation::Merge || sets(name));
-    let how =
-        Editing { operation: change.operation, claims_keys, named_keys, searched, reads, alone };
+    let operation = change.operation;
+    let how = Editing { operation, claims_keys, named_keys, searched, reads, located, alone };
     table.edit(how, edits.boxed()).await
 }
 
@@ -133,15 +133,25 @@ pub async fn effect(change: &Change, view: &TableView, engine: &Engine) -> Resul
 
 /// The more is known of the rows that go, the fewer needless conflicts. But a delete should read
 /// little more than its condition needs, the keys that it claims, and what tells its partitions.
+///
+/// A merge into a large table reads no column that it overwrites, for which its files' bounds stand
+/// in. In a serializable table it does, since there every read of another's is held against them.
 fn old_columns(change: &Change, view: &TableView) -> Vec<String> {
     let condition = change.filter.as_ref().map(ToString::to_string).unwrap_or_default();
     let definition = view.definition();
     let partitions = |id| definition.partition_by.iter().any(|it| it.source == id);
-    let is_read = |name: &str| {
-        change.operation != Operation::Delete
-            || condition.contains(name)
-            || view.shape().key().any(|field| field.name == name)
-            || definition.fields.iter().any(|field| field.name == name && partitions(field.id))
+    let is_sparing = view.may_have_index() && definition.isolation != Isolation::Serializable;
+    let keeps = |branch: &Branch, name: &str| {
+        branch.side != Side::SourceOnly && branch.writes() && !branch.may_set(name)
+    };
+    let is_read = |name: &str| match change.operation {
+        _ if view.shape().key().any(|field| field.name == name) => true,
+        Operation::Delete => {
+            condition.contains(name)
+                || definition.fields.iter().any(|field| field.name == name && partitions(field.id))
+        }
+        Operation::Merge if is_sparing => change.branches.iter().any(|it| keeps(it, name)),
+        _ => true,
     };
     let fields = view.schema().fields().iter();
     let fields = fields.filter(|field| !field.data_type().is_nested() && is_read(field.name()));

@@ -6,24 +6,27 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array};
-use arrow::compute::{cast, filter_record_batch, take_record_batch};
-use arrow::datatypes::{DataType, Float64Type};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, UInt32Array};
+use arrow::compute::{cast, filter_record_batch, interleave_record_batch, take_record_batch};
+use arrow::datatypes::{DataType, FieldRef, Float64Type, SchemaRef};
 use datafusion::common::DFSchemaRef;
 use datafusion::logical_expr::{Cast, Expr, Join, JoinType, LogicalPlan};
 use datafusion::physical_plan::PhysicalExpr;
 use futures::future::try_join_all;
-use ledgerline::{NotRedone, Result, TableView};
-use ledgerline_data::{KeyCollector, Keys, Shape, Task, arrow_type, compute, key_hashes};
+use ledgerline::{Located, NotRedone, Result, TableView};
+use ledgerline_data::memory::BATCH_ROWS;
+use ledgerline_data::{
+    KeyCollector, Keys, ROW_ID_COLUMN, Shape, Task, arrow_type, compute, key_hashes,
+};
 use ledgerline_expr::column_of;
-use ledgerline_format::Field;
+use ledgerline_format::{Field, RowId};
 use tokio::sync::OnceCell;
 
 use crate::change::TARGET;
 use crate::edits::WithIds;
 use crate::engine::Engine;
 use crate::kept::{self, Room};
-use crate::{failed, invalid};
+use crate::{failed, invalid, redo};
 
 /// The name of the other side, once it is kept.
 pub const SOURCE: &str = "@source";
@@ -108,24 +111,74 @@ pub struct Source {
     rows: Vec<RecordBatch>,
     schema: DFSchemaRef,
     keying: Keying,
-    /// The key of each row, with its batch and its place in that, ascending.
-    places: OnceCell<Vec<(u128, u32, u32)>>,
+    /// Ascending.
+    places: OnceCell<Vec<Place>>,
 }
 
+/// The key of a row, with its batch and its place in that.
+type Place = (u128, u32, u32);
+
 impl Source {
-    /// A plan with the same result, which reads from `view` only the rows that the index finds.
-    pub async fn narrow(&self, plan: LogicalPlan, view: &TableView) -> Result<LogicalPlan> {
+    /// A plan with the same result, which reads from `view` only the rows that the index finds. If it
+    /// wants only their keys and ids, it reads none of them, and they are given too.
+    pub async fn narrow(
+        &self,
+        plan: LogicalPlan,
+        view: &TableView,
+    ) -> Result<(LogicalPlan, Option<Arc<Located>>)> {
         let Self { keys, drops_the_rest, .. } = self;
         if !drops_the_rest || keys.hashes().len() > MOST_LOOKUPS {
-            return Ok(plan);
+            return Ok((plan, None));
         }
-        let target = WithIds::new(&view.narrowed(keys.hashes(), keys.filter()).await?);
-        kept::redirect(plan, TARGET, Arc::new(target))
+        // Floats that are equal need not be the same.
+        let is_known = |field: &FieldRef| {
+            field.name() == ROW_ID_COLUMN
+                || view.shape().key().any(|key| key.name == *field.name())
+                    && !field.data_type().is_floating()
+        };
+        let scan = kept::scans_of(&plan, TARGET).pop().filter(|scan| {
+            view.may_have_index() && scan.projected_schema.fields().iter().all(is_known)
+        });
+        let Some(scan) = scan else {
+            let target = WithIds::new(&view.narrowed(keys.hashes(), keys.filter()).await?);
+            return Ok((kept::redirect(plan, TARGET, Arc::new(target))?, None));
+        };
+        view.note_read(&redo::filter_of(&plan, view.shape()));
+        let (located, places) = futures::try_join!(view.locate(keys), self.places())?;
+        let rows = located.rows.chunks(BATCH_ROWS as usize);
+        let rows = rows.map(|rows| self.as_target(rows, places, scan.projected_schema.inner()));
+        let known = kept::scan_of(TARGET, rows.collect::<Result<_>>()?, &scan.projected_schema)?;
+        Ok((kept::replace(plan, &LogicalPlan::TableScan(scan), &known)?, Some(Arc::new(located))))
+    }
+
+    /// Rows of the target with these ids and hashes, whose keys' values are taken from its own rows.
+    fn as_target(
+        &self,
+        rows: &[(RowId, u128)],
+        places: &[Place],
+        schema: &SchemaRef,
+    ) -> Result<RecordBatch> {
+        let place = |(_, key): &(RowId, u128)| {
+            let found = places.binary_search_by_key(key, |place| place.0).map(|at| places[at]);
+            found.map(|(_, batch, row)| (batch as usize, row as usize)).map_err(invalid)
+        };
+        let picked = rows.iter().map(place).collect::<Result<Vec<_>>>()?;
+        let given = interleave_record_batch(&Vec::from_iter(&self.rows), &picked);
+        let (keys, _) = self.keying.of(&given.map_err(invalid)?)?;
+        let ids = Int64Array::from_iter_values(rows.iter().map(|(id, _)| id.cast_signed()));
+        let ids: ArrayRef = Arc::new(ids);
+        let column = |field: &FieldRef| keys.column_by_name(field.name()).unwrap_or(&ids).clone();
+        let columns = schema.fields().iter().map(column).collect();
+        RecordBatch::try_new(schema.clone(), columns).map_err(invalid)
+    }
+
+    async fn places(&self) -> Result<&Vec<Place>> {
+        self.places.get_or_try_init(|| self.find_places()).await
     }
 
     /// A plan in which it has only the rows of these keys, which must differ.
     pub async fn cut_down(&self, plan: LogicalPlan, keys: &[u128]) -> Result<LogicalPlan> {
-        let places = self.places.get_or_try_init(|| self.find_places()).await?;
+        let places = self.places().await?;
         let of_key = |key: &u128| {
             let first = places.partition_point(|(other, ..)| other < key);
             places[first..]
@@ -144,7 +197,7 @@ impl Source {
         kept::redirect(plan, SOURCE, kept::table_of(batches.collect::<Result<_>>()?, schema)?)
     }
 
-    async fn find_places(&self) -> Result<Vec<(u128, u32, u32)>> {
+    async fn find_places(&self) -> Result<Vec<Place>> {
         let each = self.rows.iter().cloned().zip(0..).map(|(batch, number)| {
             let keying = self.keying.clone();
             Task::spawn(compute(ledgerline_data::weight(&batch), move || {

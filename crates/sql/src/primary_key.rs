@@ -29,6 +29,7 @@ pub async fn insert(table: &TransactionTable, batches: Batches) -> Result<()> {
         named_keys,
         searched: Filter::NONE,
         reads: None,
+        located: None,
         alone: None,
     };
     table.edit(how, edits.boxed()).await.map(drop)

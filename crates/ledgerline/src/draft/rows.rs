@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::RecordBatch;
-use futures::TryStreamExt;
 use futures::future::OptionFuture;
 use futures::stream::BoxStream;
+use futures::{FutureExt, TryStreamExt};
 use itertools::Itertools;
 use ledgerline_data::{
     Assignments, Keys, Predicate, ROW_ID_COLUMN, Reader, batch_bounds, gather_ids, key_hashes,
@@ -26,8 +26,8 @@ use super::Draft;
 use super::redo::Trail;
 use crate::view::{Overlay, filter_of};
 use crate::{
-    Alone, Definition, Edit, Editing, Expression, LiveFile, Named, Operation, Plan, Result, Rows,
-    Staged, TableView, invalid,
+    Alone, Definition, Edit, Editing, Expression, LiveFile, Located, Named, Operation, Plan,
+    Result, Rows, Staged, TableView, invalid,
 };
 
 /// A commit describes the rows that it takes away by at most this many bounds.
@@ -79,6 +79,28 @@ impl Removals {
             }
         }
         self.bounds.entry(file).and_modify(|known| *known = known.union(&bounds)).or_insert(bounds);
+    }
+
+    /// For rows that came with no file and only some columns: bounds the other columns by the files
+    /// that may hold them.
+    async fn bound_by_files(&mut self, located: Option<&Located>) -> Result<()> {
+        let read = Bounds::at_most(MOST_BOUNDS, &Vec::from_iter(self.bounds.values().cloned()));
+        if read.is_empty() {
+            return Ok(());
+        }
+        let mut files = match located {
+            Some(located) => located.files.clone(),
+            None => self.view.files(&Filter::within(&read)).await?,
+        };
+        files.retain(|live| self.ids.range_cardinality(live.row_range()) > 0);
+        let of_files = files.into_iter().map(|live| live.file.bounds);
+        let Some(outer) = of_files.reduce(|all, more| all.union(&more)) else { return Ok(()) };
+        let whole = |read: Bounds| {
+            let others = outer.0.iter().filter(|it| read.get(it.column).is_none());
+            Bounds(read.0.iter().chain(others).cloned().collect())
+        };
+        self.bounds = (0..).zip(read.into_iter().map(whole)).collect();
+        Ok(())
     }
 
     /// Finds the rows of a plan that match. Files that match as a whole are returned unread,
@@ -263,7 +285,11 @@ impl Draft {
         how.alone.into_iter().for_each(|alone| self.stand_alone(alone));
         let mut editor = self.editor(&view, how.operation, how.claims_keys).await?;
         editor.add_all(edits).await?;
-        let edited = editor.finish().await?;
+        let mut edited = editor.finish().await?;
+        if how.operation == Operation::Merge && view.may_have_index() {
+            edited.removals.bound_by_files(how.located.as_deref()).boxed().await?;
+        }
+        edited.keys.iter_mut().for_each(|keys| keys.located.clone_from(&how.located));
         let (ids, inserts) = (&edited.removals.ids, edited.inserted > 0);
         if [&self.effect.overlay.killed, &self.effect.removed_live]
             .iter()
@@ -307,7 +333,7 @@ impl Draft {
         named: Named,
     ) -> Result<Option<Arc<Keys>>> {
         let view = self.view().await?;
-        let written = OptionFuture::from(keys.map(|keys| Box::pin(keys.finish(&view, operation))));
+        let written = OptionFuture::from(keys.map(|keys| keys.finish(&view, operation).boxed()));
         let written = written.await.transpose()?.map(Arc::new);
         if self.alone.is_some()
             && (inserted > 0 || self.alone.iter().any(|it| it.statement.is_err()))

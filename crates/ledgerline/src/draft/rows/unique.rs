@@ -11,7 +11,7 @@ use itertools::{EitherOrBoth, Itertools};
 use ledgerline_data::{KeyCollector, Keys, Reader, Shape, key_hashes, key_text};
 
 use crate::draft::Draft;
-use crate::{Error, Operation, Result, TableView, invalid};
+use crate::{Error, Located, Operation, Result, TableView, invalid};
 
 impl Draft {
     /// Guards the keys that its statement inserts, since that will not be redone.
@@ -28,11 +28,14 @@ pub(super) struct Rekeying {
     taken: Vec<u128>,
     written: Vec<u128>,
     collector: KeyCollector,
+    /// What the write has already learnt of some keys.
+    pub located: Option<Arc<Located>>,
 }
 
 impl Rekeying {
     pub fn new(shape: &Shape) -> Result<Self> {
-        Ok(Self { taken: Vec::new(), written: Vec::new(), collector: KeyCollector::new(shape)? })
+        let (taken, written, located) = Default::default();
+        Ok(Self { taken, written, collector: KeyCollector::new(shape)?, located })
     }
 
     pub fn take(&mut self, shape: &Shape, rows: &RecordBatch) -> Result<()> {
@@ -48,7 +51,11 @@ impl Rekeying {
     /// The keys written. Fails if the write adds a row to a key that then has several.
     /// So keys may be swapped, and rows that appends have given one key may still be changed.
     pub async fn finish(mut self, view: &TableView, how: Operation) -> Result<Keys> {
-        let (new, keys) = (self.gained(view.shape())?, self.collector.distinct());
+        let (mut new, keys) = (self.gained(view.shape())?, self.collector.distinct());
+        if let Some(located) = self.located.filter(|_| !new.is_empty()) {
+            view.note_read(keys.filter());
+            located.retain_unsure(view, &mut new);
+        }
         require_absent(view, &Arc::new(Keys::new(new, keys.filter().clone())), how).await?;
         Ok(keys)
     }
@@ -94,7 +101,7 @@ pub(super) async fn require_absent(
     } else if how != Operation::Append {
         view.note_read(keys.filter());
     }
-    let (shape, view) = (view.shape(), view.narrowed(keys.hashes(), keys.filter()).await?);
+    let (shape, view) = (view.shape(), view.cached().narrowed(keys.hashes(), keys.filter()).await?);
     let reader = Reader::new(shape, &shape.key_names(), None)?.with_keys(keys.clone());
     let mut batches = view.read(reader, view.plan(keys.filter()).await?);
     while let Some(found) = batches.try_next().await? {
