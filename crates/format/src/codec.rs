@@ -297,7 +297,7 @@ kinds! {
     b'K' => crate::KeySet,
     b'V' => crate::KeyHashes,
     b'U' => crate::SetEdit,
-    b'A' => crate::SupersededAt,
+    b'j' => crate::SupersededAt,
     b'P' => crate::Pinned,
 }
 
