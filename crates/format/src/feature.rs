@@ -21,9 +21,6 @@ pub const PASSING_WRITES: &str = "passing-writes";
 /// A writer feature that a table's log may require: resolves say when their rows were superseded.
 pub const DATED_RESOLVES: &str = "dated-resolves";
 
-/// A writer feature that a table's log may require: a resolve may be of only some shards.
-pub const SHARDED_RESOLVES: &str = "sharded-resolves";
-
 /// The features that this release knows. Tables of the first format list those from [`UNDROP`] on,
 /// which in the second format every table has.
 const KNOWN: &[&str] = &[
@@ -31,7 +28,6 @@ const KNOWN: &[&str] = &[
     ADOPTED_FILES,
     PASSING_WRITES,
     DATED_RESOLVES,
-    SHARDED_RESOLVES,
     UNDROP,
     "offsets",
     "carried-files",

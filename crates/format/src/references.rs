@@ -142,7 +142,6 @@ impl Change {
             guard: _,
             appended: _,
             resolves: _,
-            sharded: _,
             taken: _,
             replaces: _,
             definition: _,

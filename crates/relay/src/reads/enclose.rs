@@ -127,10 +127,9 @@ fn fitting<'a>(commits: impl Iterator<Item = &'a Commit>) -> Option<Vec<Commit>>
     for mut commit in commits.cloned() {
         let operation = commit.change.operation;
         if operation.keeps_rows() {
-            let Change { resolves, sharded, .. } = *commit.change;
-            let definition = commit.change.definition.clone();
+            let (definition, resolves) = (commit.change.definition.clone(), commit.change.resolves);
             commit.change =
-                Arc::new(Change { operation, definition, resolves, sharded, ..Change::default() });
+                Arc::new(Change { operation, definition, resolves, ..Change::default() });
         }
         let described = match commit.change.is_blind() {
             true => (commit.change.listed() as u64 + 1) * ENTRY_BYTES,

@@ -92,7 +92,6 @@ impl Rule {
             | Self::OverwriteKeepsSuperseded
             | Self::RestoreResolves
             | Self::DateByFirstChange
-            | Self::ResolvedInAllShards
             | Self::NoHindsightPastRestore
             | Self::RestoreMarksSuperseded => ("keys/resolvers", Exact),
             Self::DateAfterObserved
