@@ -1,0 +1,60 @@
+# Maintainers share one table
+
+**This is not in the product.** The commit "Let maintainers share a table by shards of its keys" has it, with its specification, and the next commit takes it out.
+It passed the model, the simulation and its tests in simulated time, before the key index's parts got directories. It has had no run of real processes, no timing and no attack. That commit's workload `sharded-changes` is for the first two.
+
+**The problem.** One maintainer resolves a whole table. [From memory](resolving-from-memory.md) that takes 30 bytes a row. Otherwise it takes the key index, whose copy on local disk ends at 1.4 billion rows, and which names files, so that each compaction has to be indexed before a resolve can use it.
+The log also refuses any resolve that has missed another, so a second maintainer adds nothing.
+
+The options below were weighed by reasoning. Only the chosen ones were built.
+
+## What the log knows
+
+A row has one key, so resolves of different ranges of hashes mark different rows. There are always 64 *shards*, and a resolve names any set of them in one number. So no table is ever cut anew, and a maintainer makes one commit for all its shards.
+
+| Option | Verdict |
+|---|---|
+| Readers keep track of each shard | Manifests, `verify` and every older reader would have to learn it |
+| Each resolver works out how far all shards have come | It sees the others a round late, and readers would wait that round |
+| **The committer does, and writes it in `resolves`** | Chosen. To everybody else a shard's resolve is a `kill`, and the last of them is a resolve as before. No reader feature is needed |
+
+`resolves` must never fall, or the changes before a restore would apply again. A state from an older checkpoint does not know its last value. So it is left out until each shard has had a resolve of its own, which is later than all of those.
+
+A resolve by hand would lose every race against maintainers that resolve ten times a second. It now takes only the shards that are behind.
+
+## Who has which shard
+
+Rendezvous hashing gives two maintainers 32 ± 4 shards, and a version with bounded loads moves shards between those that stay. Here a moved shard costs a read of every key. So each maintainer keeps what it has, gives up what is over its share, and reserves what is free.
+The old owner goes on until it sees another's resolve of a shard. That takes no third state in the log, but the two race meanwhile. The loser therefore tries again at once, since a look at the table first would make it late every time.
+
+A maintainer that came later at first never joined: it looked for a backlog, and the others left none.
+
+Sharing has a price. Every maintainer follows the whole log and hashes every new row, and a reader waits for the slowest of them. So a table is shared only when one maintainer lacks the memory, or has fallen behind.
+
+## The map on disk
+
+| Option | Verdict |
+|---|---|
+| A hash table in a file | Each new row would rewrite a page |
+| Levels of sorted runs | A key costs a read of each, or filters of 10 bits a row in memory |
+| The map in the bucket too | A takeover would not read the table's keys. But it would have to be true of a version, across restores, and erasure would have to reach it |
+| **One sorted file for each million rows, and the newest in memory** | Chosen. A key costs one read of 3 kB. With a sixteenth of the rows in memory, each new row is written about eight times, in order |
+
+The files are parts of the key index, with their checksums. A file that cannot be read back costs the map, which is read again from the table. Each has another limit, so that they do not all come due at once.
+
+**What is left.** Two maintainers may resolve less than 1.8 times what one does, since each reads all the new rows. A maintainer that starts, or takes over, reads the whole key column, which is 160 GB for ten billion UUIDs. It could read its own range of the key index instead. Lookups still use that index, and one maintainer still builds it.
+
+## The feature
+
+An older committer would take a shard's resolve for a malformed one, and its checkpoints would drop each shard's place. So writers must know `sharded-resolves`, which the log requires before the first such resolve.
+It meets the other features as [dated resolves](ids-in-hindsight.md#the-feature) do, with these differences:
+
+| Beside | |
+|---|---|
+| Transactions | A resolve waits behind any other in the queue, so the committer's `resolves` is of all before it |
+| Compaction, vacuum | A row that its shard has marked may be dropped while its change is unresolved. Readers look only among the rows that are not dead |
+| Restores, repair | They resolve all shards, or remove files. Either way each maintainer reads the keys again |
+| Erasure | The files have no names, and hold hashes of live keys and of those that have gone since each was last written |
+| A large lake | Its tables are shared out among maintainers, so each reports those in which it has a seat, and they become everyone's |
+
+The model has resolves of either shard from any version, and the simulation's resolvers take shards at random. `tables/hindsight/shards.rs` adds, kills and freezes maintainers whose keys fit none of them.
