@@ -133,7 +133,7 @@ fn so_too_with_subscribers() {
 #[test]
 fn so_too_with_undrops_that_race_cleanup() {
     let branches = "commit: undrop\nundrop: after a checkpoint\nundrop: too late";
-    check(FIRST_UNDROP_SEED..FIRST_UNDROP_SEED + 16, branches);
+    check(FIRST_UNDROP_SEED..FIRST_UNDROP_SEED + 64, branches);
     check(CARRYING + FIRST_UNDROP_SEED..CARRYING + FIRST_UNDROP_SEED + 8, "commit: undrop");
 }
 
