@@ -2,11 +2,13 @@
 
 use std::fmt::Debug;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use ledgerline_format::{Answer, LogId, Request, Result, Time};
 use ledgerline_log::Remote;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::Writer;
 
@@ -73,9 +75,20 @@ pub struct Delivery(Arc<Mutex<Copies>>);
 struct Copies {
     out: u32,
     is_cancelled: bool,
+    deadline: Option<Instant>,
 }
 
 impl Delivery {
+    /// For a request whose writer gives up then.
+    pub fn until(deadline: Instant) -> Self {
+        Self(Arc::new(Mutex::new(Copies { deadline: Some(deadline), ..Copies::default() })))
+    }
+
+    /// How long it is until then, if that is known.
+    pub fn time_left(&self) -> Option<Duration> {
+        self.0.lock().deadline.map(|deadline| deadline - Instant::now())
+    }
+
     /// Counts a copy that is about to leave. False if its writer has given up, and it must not.
     #[must_use]
     pub fn send(&self) -> bool {

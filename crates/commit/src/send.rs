@@ -49,7 +49,7 @@ impl Writer {
             None => CommitKind::Record,
         };
         let (id, delivery) =
-            (CommitId { table: changed.table, request, kind }, Delivery::default());
+            (CommitId { table: changed.table, request, kind }, Delivery::until(deadline));
         let logs = Vec::from_iter(edits.iter().map(|edit| edit.table.into()));
         let deliver = self.deliver(&txn, inspection, &delivery);
         let ending = self.conclude(id, &logs, deadline, &delivery, deliver).await?;

@@ -60,7 +60,7 @@ impl Writer {
             let window = &writer.0.turns.window;
             let ending = timeout(TURN.max(window.slow() * 5 / 4), &mut work).await;
             let put = writer.objects().congestion().unwrap_or(write_time(writer.objects()));
-            window.end(turn, began.elapsed(), put * MOST_WRITES);
+            window.end(turn, began.elapsed(), put * MOST_WRITES, writer.objects().latest_puts());
             if let Ok(ending) = ending {
                 return ending;
             }

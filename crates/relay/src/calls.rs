@@ -22,6 +22,9 @@ const QUEUED_CALL_TIMEOUT: Duration = Duration::from_secs(120);
 /// After a call that cannot wait, its process sends the relay none like it for this long.
 const REFUSED_PAUSE: Duration = Duration::from_secs(1);
 
+/// A relay sends a call away for longer than this, so that a read gives up.
+pub(super) const REFUSAL: Duration = Duration::from_secs(2);
+
 impl Call {
     pub(super) fn priority(&self) -> Priority {
         match self {
@@ -32,6 +35,7 @@ impl Call {
             }
             Self::Submit { request: Request::Coordinate(_), forwarded: false, .. }
             | Self::Stage(..)
+            | Self::Ask { .. }
             | Self::Prove(_)
             | Self::Debut(_) => Priority::Commit,
             Self::Read(read) if read.is_for_writer() => Priority::Commit,
@@ -71,7 +75,7 @@ impl Relays {
                 }
                 let reply = tokio::select! {
                     biased;
-                    reply = self.send(relay, call, bytes.clone(), delivery) => reply?,
+                    reply = self.send_in_turn(relay, &contact, call, &bytes, delivery) => reply?,
                     is_up = self.watch(relay, &contact, call) => return is_up.then_some(Reply::Busy),
                 };
                 if !matches!(reply, Reply::Busy | Reply::Ready) {
@@ -104,7 +108,7 @@ impl Relays {
         reply
     }
 
-    async fn send(
+    pub(super) async fn send(
         &self,
         relay: &Member,
         call: &Call,
@@ -143,6 +147,9 @@ impl Relays {
             // Ping less often as the silence grows: if the store is the cause, each ping adds to its load.
             let pause = PING_AFTER.max(silence() / 4);
             sleep(pause).await;
+            if call.is_commit() {
+                contact.asking.lock().note_slow_call();
+            }
             !self.is_suspect(relay) && (silence() < pause / 2 || self.ping(relay).await.is_up)
         };
         let mut deadline = began + CALL_TIMEOUT;

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::admission::{LONGEST_ABSENCE, Priority};
+use super::admission::{Asking, LONGEST_ABSENCE, Priority};
 use super::pacer::LONGEST_INTERVAL;
 use super::{Health, LONG_QUEUE};
 
@@ -18,6 +18,7 @@ const HALF_LIFE: Duration = Duration::from_secs(2);
 #[derive(Debug, Default)]
 pub(super) struct Contact {
     heard: Mutex<Heard>,
+    pub asking: Mutex<Asking>,
     /// Held during a ping.
     pub pinging: tokio::sync::Mutex<()>,
     /// Tells that the answer to a ping is later than any has lately been.
@@ -53,6 +54,7 @@ impl Contact {
     }
 
     pub fn note_ping(&self, health: Health) {
+        self.asking.lock().note_queue(health.queue);
         let interval = health.interval.min(LONGEST_INTERVAL);
         self.heard.lock().pinged = Some((Instant::now(), Health { interval, ..health }));
     }

@@ -134,6 +134,13 @@ enum Call {
     Prove(Proof),
     /// I have proved a right in case I would write, and now I do. These are my roster's nonces.
     Debut(Vec<Nonce>),
+    /// Answer once there is room for my next commit, which has this length and checksum.
+    Ask {
+        bytes: u32,
+        checksum: u32,
+        /// After so long, answer in any case.
+        patience: Option<Duration>,
+    },
     /// Close this log up to this time (R14).
     Close(LogId, Time),
     Read(Read),
@@ -191,6 +198,10 @@ enum Reply {
     NoDoor,
     /// The relay cannot have this caller's vouchers judged.
     Foreign,
+    /// Send it now, and ask before the next too.
+    Turn,
+    /// No turn has come in the time that the caller had.
+    NoTurn,
     /// Come back soon.
     Busy,
     /// Come back after so long, and send nothing new until then.

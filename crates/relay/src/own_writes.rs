@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep};
 
+use crate::admission::LEAST_RATE;
 use crate::{Relay, Stall};
 
 /// A round has so many trials, each on another shard of the store. So many must fail, and none pass.
@@ -31,14 +32,16 @@ const LAKE: Puts = Puts::Segments(LogId::Lake);
 #[derive(Debug)]
 pub(crate) struct Stalls {
     stalled: Mutex<BTreeMap<Puts, Stall>>,
+    /// Present while its link is too narrow.
+    narrow: Mutex<Option<Stall>>,
     has_changed: Notify,
     turns: Semaphore,
 }
 
 impl Stalls {
     pub fn new() -> Self {
-        let (stalled, has_changed) = Default::default();
-        Self { stalled, has_changed, turns: Semaphore::new(TABLES_TRIED_AT_ONCE) }
+        let (stalled, narrow, has_changed) = Default::default();
+        Self { stalled, narrow, has_changed, turns: Semaphore::new(TABLES_TRIED_AT_ONCE) }
     }
 
     fn set(&self, puts: Puts, stall: Option<Stall>) {
@@ -52,7 +55,8 @@ impl Stalls {
     /// A stall that is not one table's alone, and so makes the whole relay unwell.
     pub fn general(&self) -> Option<Stall> {
         let stalled = self.stalled.lock();
-        stalled.iter().find(|(puts, stall)| **puts <= LAKE || stall.bytes > 0).map(|it| *it.1)
+        let found = stalled.iter().find(|(puts, stall)| **puts <= LAKE || stall.bytes > 0);
+        found.map(|it| *it.1).or(*self.narrow.lock())
     }
 
     /// Waits for a stall of one of these logs, while the relay is well otherwise.
@@ -92,6 +96,34 @@ impl Relay {
                     watches.extend(new.map(|puts| self.watch_puts(puts)));
                 }
             }
+        }
+    }
+
+    /// A relay holds its callers back while it is overloaded. One whose link carries less than theirs
+    /// most likely do is not overloaded but faulty, and says so.
+    pub(crate) async fn watch_own_link(&self) -> Infallible {
+        let objects = self.writer().objects();
+        loop {
+            sleep(BETWEEN_TRIALS).await;
+            if !self.admission.is_clogged() {
+                continue;
+            }
+            let bytes = LEAST_RATE as usize;
+            let stall = Stall { bytes, is_of_speed: true, ..self.stall_of(LAKE) };
+            let trial = || stall.try_a_put(objects, objects.env().random());
+            // The trials share the link with puts, which tell how wide it is once they have ended.
+            let (began, before, span) =
+                (Instant::now(), objects.bytes_put(), objects.latest_puts() * 2);
+            let fails = async { trial().await == Some(false) && trial().await == Some(false) };
+            let has_failed = join(fails, sleep(span)).await.0;
+            let rate = (objects.bytes_put() - before) as f64 / began.elapsed().as_secs_f64();
+            if has_failed && rate < LEAST_RATE && self.admission.is_light() {
+                tracing::error!("the relay's link to the bucket is too narrow");
+                *self.stalls.narrow.lock() = Some(stall);
+                while join(trial(), sleep(REST)).await.0 != Some(true) {}
+                *self.stalls.narrow.lock() = None;
+            }
+            sleep(REST).await;
         }
     }
 
@@ -176,9 +208,13 @@ impl Relay {
     }
 
     fn stall_of(&self, puts: Puts) -> Stall {
-        let Puts::Segments(log) = puts else { return Stall { after: None, bytes: 0 } };
+        let Puts::Segments(log) = puts else { return Stall::default() };
         let head = self.writer().logs().log(log).cached();
         let bytes = self.writer().objects().doubts().trial_bytes(puts);
-        Stall { after: Some((log, head.map_or(0, |head| head.state.position))), bytes }
+        Stall {
+            after: Some((log, head.map_or(0, |head| head.state.position))),
+            bytes,
+            is_of_speed: false,
+        }
     }
 }

@@ -272,6 +272,11 @@ impl Router {
                     return Err(Error::corrupt(&key, problem));
                 }
                 Some(Reply::Failed(why)) => return Ok(Asked::Failed(why)),
+                Some(Reply::NoTurn) => {
+                    return Err(Error::Unavailable(
+                        "the relay is overloaded; try again".to_owned(),
+                    ));
+                }
                 Some(Reply::Busy)
                     if began.elapsed() > CALL_TIMEOUT && !relays.contact(&relay).has_queue() =>
                 {

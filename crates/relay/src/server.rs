@@ -1,5 +1,6 @@
 //! Being a relay.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,8 @@ use ledgerline_commit::{Delivery, Options, Route, Writer};
 use ledgerline_format::{Answer, Error, LogId, Request, Result, Time, Transaction, Write, codec};
 use ledgerline_log::Logs;
 
-use super::admission::{Admission, Entry, Priority};
+use super::admission::{Admission, Demand, Entry, Need, Priority};
+use super::calls::REFUSAL;
 use super::closer::Closer;
 use super::intake::Intake;
 use super::lookout::Traffic;
@@ -27,6 +29,8 @@ pub(crate) const LARGEST_READERS_CALL: usize = 24 << 10;
 /// If most puts take longer than this, they are waiting in line for the link or the store.
 const QUEUED_PUT: Duration = Duration::from_secs(3);
 
+const LONGEST_PROBE: Duration = Duration::from_secs(5);
+
 /// A relay, without its sockets.
 #[derive(Debug)]
 pub struct Relay {
@@ -38,7 +42,7 @@ pub struct Relay {
     pub(crate) traffic: Traffic,
     pub(crate) stalls: Stalls,
     pub(crate) rights: Arc<Rights>,
-    admission: Admission,
+    pub(crate) admission: Admission,
     intake: Intake,
     closer: Closer,
     staged: Staged,
@@ -118,12 +122,11 @@ impl Relay {
             return Err(Reply::Unproven);
         }
         self.answer_from_memory(caller, &call).map_or(Ok(()), Err)?;
-        let entry = self.enter(call.priority(), packed).map_err(Reply::Full)?;
+        let entry = self.enter(call.demand(packed.len()), packed).ok_or_else(|| self.full())?;
         Ok(Admitted(Box::new(call), place, entry))
     }
 
     /// The same for a reader's call, which is never urgent.
-    #[cfg(feature = "http")]
     pub(crate) fn admit_reader(
         &self,
         caller: CallerKey,
@@ -135,19 +138,38 @@ impl Relay {
         {
             self.answer_from_memory(caller, call).map_or(Ok(()), Err)?;
         }
-        let priority = call.map_or(Priority::Read, |(call, _)| call.priority());
-        Ok(self.enter(priority.max(Priority::Commit), packed).map_err(Reply::Full)?)
+        let demand = match call {
+            Ok((call, _)) if call.is_open_to_all() => call.demand(packed.len()),
+            _ => Demand { priority: Priority::Read, room: Need::Nothing, patience: Some(REFUSAL) },
+        };
+        Ok(self.enter(demand, packed).ok_or_else(|| self.full())?)
     }
 
-    fn enter(&self, priority: Priority, call: &[u8]) -> Result<Entry, Duration> {
-        let checksum = codec::checksum(call).unwrap_or(0);
-        self.admission.enter(priority, checksum)
+    fn enter(&self, demand: Demand, call: &[u8]) -> Option<Entry> {
+        self.admission.enter(demand, call.len(), codec::checksum(call).unwrap_or(0))
+    }
+
+    fn full(&self) -> Reply {
+        Reply::Full(REFUSAL + self.writer.objects().env().jitter(REFUSAL / 2))
+    }
+
+    /// Keeps its budget of bytes in step with what its link and its processors can take.
+    pub(crate) async fn regulate(&self) -> Infallible {
+        let probe = || self.relays.reaches_bucket(LONGEST_PROBE);
+        // Callers who left would only add to the load.
+        let fall_behind = || {
+            if self.may_serve() {
+                self.fall_behind()
+            }
+        };
+        futures::join!(self.admission.regulate(probe, fall_behind), self.admission.keep_time()).0
     }
 
     /// To hand such a call to another thread would cost more than its answer does.
     fn answer_from_memory(&self, caller: CallerKey, call: &Call) -> Option<Reply> {
         match call {
             Call::Ping => self.is_ready().then_some(Reply::Ready),
+            Call::Ask { .. } => (!self.admission.is_crowded()).then_some(Reply::Ready),
             Call::Prove(proof) => self.grant_from_memory(caller, proof),
             Call::Debut(nonces) => Some(self.note_debut(nonces)),
             Call::Read(read) => self.reads.guess_from_memory(read),
@@ -156,11 +178,17 @@ impl Relay {
     }
 
     /// The second half.
-    pub(crate) async fn work_on(&self, Admitted(call, place, entry): Admitted) -> Bytes {
-        entry.take_turn().await;
+    pub(crate) async fn work_on(&self, Admitted(call, place, mut entry): Admitted) -> Bytes {
+        if !entry.take_turn().await {
+            return codec::encode(&Reply::NoTurn);
+        }
         let logs = call.needed_logs();
         // Thousands of commits wait at once, so whatever they do not need is boxed.
         let reply = match *call {
+            Call::Ask { checksum, .. } => {
+                self.admission.hold(entry, checksum);
+                return codec::encode(&Reply::Turn);
+            }
             Call::Submit { log, request, forwarded, may_leave, .. } => {
                 let reply = tokio::select! {
                     biased;
@@ -171,15 +199,30 @@ impl Relay {
             }
             _ => Box::pin(self.answer(*call, place)).await,
         };
-        reply.unwrap_or_else(encoded_refusal)
+        entry.end(reply.unwrap_or_else(encoded_refusal))
     }
 
     /// The same for a call that needs no grant: a reader's, or a writer's proof.
     pub async fn serve_reader(&self, call: &[u8]) -> Bytes {
-        self.serve_anyone(None, call).await
+        match self.admit_reader(None, call) {
+            Ok(entry) => self.work_for_reader(entry, None, call).await,
+            Err(reply) => codec::encode(&*reply),
+        }
     }
 
-    pub(crate) async fn serve_anyone(&self, caller: CallerKey, call: &[u8]) -> Bytes {
+    pub(crate) async fn work_for_reader(
+        &self,
+        mut entry: Entry,
+        caller: CallerKey,
+        call: &[u8],
+    ) -> Bytes {
+        match entry.take_turn().await {
+            true => entry.end(self.serve_anyone(caller, call).await),
+            false => codec::encode(&self.full()),
+        }
+    }
+
+    async fn serve_anyone(&self, caller: CallerKey, call: &[u8]) -> Bytes {
         let call = codec::decode_within(call, LARGEST_READERS_CALL as u64).map(|(call, _)| call);
         self.answer_anyone(caller, call.ok()).await.unwrap_or_else(encoded_refusal)
     }
@@ -217,6 +260,7 @@ impl Relay {
                 self.relays.reread_roster();
                 Reply::Logs(self.traffic.busiest())
             }
+            Call::Ask { .. } => Reply::Ready,
             Call::Close(..) | Call::Read(_) | Call::Prove(_) | Call::Debut(_) => {
                 return self.answer_anyone(None, Some(call)).await;
             }

@@ -25,19 +25,26 @@ const GRACE: Duration = Duration::from_millis(1200);
 const GRACE_AFTER_FAILURE: Duration = Duration::from_secs(10);
 
 /// The puts that have stalled at a relay.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Stall {
     /// Those of the segments of this log after this position, or else plain ones.
     pub(crate) after: Option<(LogId, Position)>,
     /// How large they are, if smaller ones may pass.
     #[serde(default)]
     pub(crate) bytes: usize,
+    /// Whether so many bytes do pass, but not within a second.
+    #[serde(default)]
+    pub(crate) is_of_speed: bool,
 }
 
 impl Stall {
     /// See [`Objects::try_a_put`].
     pub(crate) async fn try_a_put(self, objects: &Objects, choice: u64) -> Option<bool> {
-        objects.try_a_put(self.after.map(|(log, _)| (log, self.bytes)), choice).await
+        let like = self.after.map(|(log, _)| (log, self.bytes));
+        match self.is_of_speed {
+            true => objects.try_a_quick_put(like, choice).await,
+            false => objects.try_a_put(like, choice).await,
+        }
     }
 }
 

@@ -105,9 +105,7 @@ async fn transactions_on_a_full_link_are_each_saved_once() {
     overfill().await;
 }
 
-/// A known issue: see `journal/bugs/narrow-link-held-its-writers.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic = "writers raced the relay"]
 async fn transactions_stay_with_a_relay_whose_link_is_full() {
     assert_eq!(overfill().await, 0, "writers raced the relay");
 }

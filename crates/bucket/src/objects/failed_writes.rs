@@ -117,6 +117,20 @@ impl Objects {
     /// Given a log, it puts if absent an empty object beside its segments, and then so many zeros.
     /// A trial may land at any later time, so it must hold nothing of the lake's.
     pub async fn try_a_put(&self, like: Option<(LogId, usize)>, choice: u64) -> Option<bool> {
+        self.make_trial(like, false, choice).await
+    }
+
+    /// The same, where the zeros have only a second to get there.
+    pub async fn try_a_quick_put(&self, like: Option<(LogId, usize)>, choice: u64) -> Option<bool> {
+        self.make_trial(like, true, choice).await
+    }
+
+    async fn make_trial(
+        &self,
+        like: Option<(LogId, usize)>,
+        is_of_speed: bool,
+        choice: u64,
+    ) -> Option<bool> {
         self.bucket.check_safe_to_write().ok()?;
         let began = Instant::now();
         let key = like.map_or_else(|| layout::probe(choice), |(log, _)| layout::trial(log, choice));
@@ -133,7 +147,8 @@ impl Objects {
             matches!(timeout(patience, self.bucket.create(&key, zeros)).await, Ok(Ok(_)))
         };
         let is_small_well = passes(0, patience).await;
-        Some(is_small_well && (bytes == 0 || passes(bytes, patience + PATIENCE_WITH_BYTES).await))
+        let patience = if is_of_speed { PATIENCE + usual } else { patience + PATIENCE_WITH_BYTES };
+        Some(is_small_well && (bytes == 0 || passes(bytes, patience).await))
     }
 
     pub(super) async fn race_to_write<T, F>(

@@ -77,6 +77,7 @@ impl Objects {
         let (copies, delay) = match hedging {
             _ if !self.bucket.is_remote() => (1, self.policy.patience + at_worst),
             _ if !self.policy.hedge || congestion.is_some() => (1, stuck),
+            _ if bytes > CHEAP_BYTES && self.sends_no_copies() => (1, stuck),
             Hedging::Idle if bytes > SMALL_BYTES => (1, stuck),
             Hedging::Idle => (1, usual.max(Duration::from_millis(25)) * STALLED + at_worst),
             Hedging::Normal => (1, usual * 2 + at_worst),

@@ -16,6 +16,8 @@ const TURNS: RangeInclusive<usize> = 128..=4096;
 const FEW: usize = 512;
 /// On a store that keeps up, a transaction ends within this.
 const PROMPT: Duration = Duration::from_millis(600);
+/// While puts end within this, a slow one has waited for something other than the store.
+const PROMPT_PUT: Duration = Duration::from_millis(200);
 /// One that takes longer than this, and so many times as long as among the fewest, is slow.
 /// Those move in step, and a steady stream takes three times as long even on an idle store.
 const SLOW: Duration = Duration::from_millis(1200);
@@ -82,13 +84,14 @@ impl Window {
     /// Ends a turn. While they are in demand a quick one adds another, and a round of slow ones halves them.
     ///
     /// Any time beyond the `longest` that the store's speed explains was a wait for a table.
-    pub fn end(&self, turn: Turn, took: Duration, longest: Duration) {
+    /// The latest puts have taken `put`.
+    pub fn end(&self, turn: Turn, took: Duration, longest: Duration, put: Duration) {
         let state = &mut *self.state.lock();
         let is_unloaded = turn.was_unloaded && self.taken(state) <= *TURNS.start();
         if took < state.unloaded / 2 || is_unloaded {
             state.unloaded = (state.unloaded * (MEMORY - 1) + took.min(longest)) / MEMORY;
         }
-        state.prompt += usize::from(took <= PROMPT);
+        state.prompt += usize::from(took <= PROMPT || !put.is_zero() && put <= PROMPT_PUT);
         state.is_trusted |= state.prompt >= *TURNS.start();
         // More turns would end the measuring before the mean had caught up with a slower store.
         if is_unloaded && took.min(longest) > SLOW.max(state.unloaded * 5 / 4) {

@@ -4,8 +4,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::join_all;
 use ledgerline_bucket::testing::{Fault, Faults, Faulty, Profile};
 use ledgerline_bucket::{Env, Hedging, Memory, Policy};
-use tokio::time::sleep;
+use tokio::task::JoinHandle;
 
+use super::state::{COUNTED_FOR, HELD_FOR};
 use super::*;
 
 const SLOW: Duration = Duration::from_millis(500);
@@ -19,61 +20,65 @@ fn slow_bucket() -> Objects {
     Objects::new(bucket, env, Policy { hedge: false, ..Policy::default() })
 }
 
-/// Obeys refusals until it is served. Returns how many it met, and how long it took.
-async fn call(admission: Arc<Admission>, priority: Priority, checksum: u32) -> (u32, Duration) {
-    let (began, mut refusals) = (Instant::now(), 0);
-    loop {
-        let asked = Instant::now();
-        match admission.enter(priority, checksum) {
-            Ok(entry) => {
-                let _turn = entry.turn().await;
-                sleep(TURN).await;
-                return (refusals, began.elapsed());
-            }
-            Err(absence) => {
-                assert_eq!(asked.elapsed(), Duration::ZERO, "a refusal comes at once");
-                refusals += 1;
-                sleep(absence).await;
-            }
-        }
-    }
+fn enter(admission: &Admission, priority: Priority) -> Entry {
+    admission.enter(Demand { priority, room: Need::Bytes(100), patience: None }, 100, 0).unwrap()
 }
 
-/// Offers so many calls in each millisecond of five seconds.
-async fn offer(admission: &Arc<Admission>, priority: Priority, each: u32) -> Vec<(u32, Duration)> {
+/// How long it takes until it has had its turn.
+async fn call(admission: Arc<Admission>, priority: Priority) -> Duration {
+    let (began, mut entry) = (Instant::now(), enter(&admission, priority));
+    assert!(entry.await_turn().await);
+    sleep(TURN).await;
+    began.elapsed()
+}
+
+/// Offers so many calls in each four milliseconds of five seconds.
+async fn offer(
+    admission: &Arc<Admission>,
+    priority: Priority,
+    each: u32,
+) -> Vec<JoinHandle<Duration>> {
     let mut calls = Vec::new();
-    for _ in 0..5000 {
-        for _ in 0..each {
-            calls.push(tokio::spawn(call(admission.clone(), priority, calls.len() as u32)));
-        }
-        sleep(Duration::from_millis(1)).await;
+    for _ in 0..1250 {
+        calls.extend((0..each).map(|_| tokio::spawn(call(admission.clone(), priority))));
+        sleep(Duration::from_millis(4)).await;
     }
-    Vec::from_iter(join_all(calls).await.into_iter().map(Result::unwrap))
+    calls
+}
+
+async fn longest(calls: Vec<JoinHandle<Duration>>) -> Duration {
+    join_all(calls).await.into_iter().map(Result::unwrap).max().unwrap()
 }
 
 #[tokio::test(start_paused = true)]
-async fn twice_the_load_is_served_at_full_pace_and_hardly_any_call_is_refused_twice() {
+async fn twice_the_load_is_served_at_full_pace() {
     let (admission, began) = (Arc::new(Admission::new(slow_bucket())), Instant::now());
-    let calls = offer(&admission, Priority::Commit, 2).await;
+    longest(offer(&admission, Priority::Commit, 8).await).await;
     assert!(began.elapsed() < Duration::from_millis(10_500), "{:?}", began.elapsed());
-    let refused = |times| calls.iter().filter(|(refusals, _)| *refusals >= times).count();
-    assert!(refused(1) > 3000 && refused(2) < 100, "{} and {}", refused(1), refused(2));
     assert_eq!(admission.queue(), Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_calls_do_not_wait_for_the_backlog_of_a_surge() {
+    let admission = Arc::new(Admission::new(slow_bucket()));
+    let surge = offer(&admission, Priority::Commit, 8).await;
+    let later = offer(&admission, Priority::Commit, 1).await;
+    assert!(admission.queue() > BACKLOG);
+    assert!(longest(later).await < TURN * 3);
+    assert!(longest(surge).await < Duration::from_secs(8));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_flood_of_reads_delays_no_commit_and_a_flood_of_commits_stops_no_read() {
     let admission = Arc::new(Admission::new(slow_bucket()));
-    for (flood, other, limit) in
-        [(Priority::Read, Priority::Commit, TURN * 3), (Priority::Commit, Priority::Read, TURN * 3)]
-    {
+    for (flood, other) in [(Priority::Read, Priority::Commit), (Priority::Commit, Priority::Read)] {
         let others = async {
-            for checksum in 0..100 {
-                let (refusals, took) = call(admission.clone(), other, checksum).await;
-                assert!(refusals == 0 && took <= limit, "{other:?} took {took:?}");
+            for _ in 0..100 {
+                let took = call(admission.clone(), other).await;
+                assert!(took <= TURN * 3, "{other:?} took {took:?}");
             }
         };
-        tokio::join!(offer(&admission, flood, 2), others);
+        longest(tokio::join!(offer(&admission, flood, 8), others).0).await;
     }
 }
 
@@ -81,10 +86,10 @@ async fn a_flood_of_reads_delays_no_commit_and_a_flood_of_commits_stops_no_read(
 async fn calls_wait_outside_while_the_bucket_has_a_backlog() {
     let objects = slow_bucket();
     let admission = Arc::new(Admission::new(objects.clone()));
-    for checksum in 0..10_000 {
+    for _ in 0..10_000 {
         let (admission, objects) = (admission.clone(), objects.clone());
         tokio::spawn(async move {
-            admission.enter(Priority::Commit, checksum).ok()?.take_turn().await;
+            enter(&admission, Priority::Commit).take_turn().await;
             objects.get("key", None, Hedging::Normal).await.ok()
         });
     }
@@ -96,10 +101,10 @@ async fn calls_wait_outside_while_the_bucket_has_a_backlog() {
 async fn other_work_goes_ahead_of_a_crowd_of_calls() {
     let admission = Arc::new(Admission::new(slow_bucket()));
     let served = Arc::new(AtomicUsize::new(0));
-    let calls = Vec::from_iter((0..1000).map(|checksum| {
+    let calls = Vec::from_iter((0..1000).map(|_| {
         let (admission, served) = (admission.clone(), served.clone());
         tokio::spawn(async move {
-            admission.enter(Priority::Urgent, checksum).unwrap().take_turn().await;
+            enter(&admission, Priority::Urgent).take_turn().await;
             served.fetch_add(1, Relaxed);
         })
     }));
@@ -110,54 +115,84 @@ async fn other_work_goes_ahead_of_a_crowd_of_calls() {
     assert_eq!(served.load(Relaxed), 1000);
 }
 
-/// A relay that has found its pace, and then given out every turn.
-async fn stalled() -> (Arc<Admission>, Vec<Entry>) {
-    let admission = Arc::new(Admission::new(slow_bucket()));
-    for priority in [Priority::Urgent, Priority::Commit, Priority::Read] {
-        offer(&admission, priority, 2).await;
+/// A relay that has given out every turn.
+fn stalled() -> (Admission, Vec<Entry>) {
+    let admission = Admission::new(slow_bucket());
+    let turns = Vec::from_iter((0..CALLS_A_ROUND).map(|_| enter(&admission, Priority::Urgent)));
+    (admission, turns)
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_so_many_wait_unless_they_are_urgent_and_none_beyond_its_patience() {
+    let (admission, _turns) = stalled();
+    for (priority, most) in [(Priority::Urgent, 40_000), (Priority::Read, MOST_WAITING)] {
+        let demand = Demand { priority, room: Need::Answer, patience: Some(SLOW) };
+        let mut queue = Vec::from_iter((0..40_000).map_while(|_| admission.enter(demand, 0, 0)));
+        assert_eq!(queue.len(), most);
+        let began = Instant::now();
+        assert!(!queue[0].take_turn().await && began.elapsed() == SLOW);
     }
-    let turns = (0..CALLS_A_ROUND).map(|_| admission.enter(Priority::Urgent, 0).unwrap());
-    (admission.clone(), turns.collect())
-}
-
-/// Sends new calls until one is refused, or there are ten seconds' worth.
-fn fill(admission: &Admission, priority: Priority) -> Vec<Entry> {
-    (1..=10_000).map_while(|number| admission.enter(priority, u32::MAX - number).ok()).collect()
-}
-
-#[tokio::test(start_paused = true)]
-async fn commits_queue_for_a_second_and_reads_for_a_quarter_and_what_is_urgent_without_end() {
-    let (admission, _turns) = stalled().await;
-    let [urgent, commits, reads] =
-        [Priority::Urgent, Priority::Commit, Priority::Read].map(|it| fill(&admission, it).len());
-    assert_eq!(urgent, 10_000);
-    assert!((850..1150).contains(&commits) && (200..300).contains(&reads), "{commits}, {reads}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_refused_call_gets_in_ahead_of_new_ones_once_and_none_is_sent_away_for_long() {
-    let (admission, _turns) = stalled().await;
-    let (_queue, enter) =
-        (fill(&admission, Priority::Commit), |it| admission.enter(Priority::Commit, it));
-    let absences = Vec::from_iter((100_000..130_000).map(|it| enter(it).unwrap_err()));
-    assert!(absences[..5000].is_sorted_by(|a, b| a < b), "each has a moment of its own");
-    assert!(absences.iter().all(|absence| *absence <= LONGEST_ABSENCE));
-    assert!(enter(100_000).is_ok() && enter(100_000).is_err());
 }
 
 #[tokio::test(start_paused = true)]
 async fn of_eight_turns_urgent_calls_get_five_commits_two_and_reads_one() {
     use Priority::{Commit, Read, Urgent};
     for shares in [&[(Urgent, 5), (Commit, 2), (Read, 1)][..], &[(Commit, 7), (Read, 1)]] {
-        let (admission, mut turns) = stalled().await;
-        let _queues = Vec::from_iter(shares.iter().map(|(it, _)| fill(&admission, *it)));
-        let waiting = || admission.0.state.lock().queues.each_ref().map(|it| it.waiting.len());
-        let before = waiting();
+        let (admission, mut turns) = stalled();
+        let _queues =
+            Vec::from_iter(shares.iter().map(|(it, _)| [(); 10].map(|()| enter(&admission, *it))));
         turns.truncate(CALLS_A_ROUND - 8);
         for &(priority, share) in shares {
-            assert_eq!(before[priority as usize] - waiting()[priority as usize], share);
+            assert_eq!(
+                admission.0.state.lock().queues[priority as usize].waiting.len(),
+                10 - share
+            );
         }
     }
+}
+
+const MEGABYTE: Demand =
+    Demand { priority: Priority::Commit, room: Need::Bytes(1 << 20), patience: None };
+
+/// One whose budget has room for one megabyte's call at a time.
+fn limited() -> Arc<Admission> {
+    let admission = Arc::new(Admission::new(slow_bucket()));
+    let (timed, state) = (admission.clone(), &mut *admission.0.state.lock());
+    state.budget.note_traffic(1 << 20);
+    (0..2).for_each(|_| state.budget.note_times([SLOW; 2], 0));
+    tokio::spawn(async move { timed.keep_time().await });
+    admission.clone()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_turn_that_was_asked_for_is_kept_for_its_call_and_not_for_ever() {
+    let admission = limited();
+    for does_come in [true, false] {
+        let mut asked = admission.enter(MEGABYTE, 20, 1).unwrap();
+        assert!(asked.take_turn().await);
+        admission.hold(asked, 7);
+        let (began, mut other) = (Instant::now(), admission.enter(MEGABYTE, 20, 2).unwrap());
+        if does_come {
+            assert!(admission.enter(MEGABYTE, 1 << 20, 7).unwrap().take_turn().await);
+        }
+        assert!(other.take_turn().await);
+        assert_eq!(began.elapsed().as_secs(), if does_come { 0 } else { HELD_FOR.as_secs() });
+    }
+    assert_eq!(admission.0.state.lock().committing(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_is_stuck_keeps_out_no_small_call_and_no_commit_for_long() {
+    let (admission, began) = (limited(), Instant::now());
+    let mut stuck = admission.enter(MEGABYTE, 0, 0).unwrap();
+    assert!(stuck.take_turn().await);
+    let mut next = admission.enter(MEGABYTE, 0, 0).unwrap();
+    let small = Demand { room: Need::Nothing, ..MEGABYTE };
+    assert!(admission.enter(small, 0, 0).unwrap().take_turn().await && began.elapsed().is_zero());
+    assert!(next.take_turn().await);
+    assert!((COUNTED_FOR..COUNTED_FOR * 2 + SLOW).contains(&began.elapsed()));
+    drop((stuck, next));
+    assert_eq!(admission.0.state.lock().committing(), 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -169,8 +204,8 @@ async fn once_calls_wait_for_their_turns_a_request_has_no_second_copy() {
     let admission = Admission::new(objects.clone());
     for (wait, copies) in [(THRIFT_AFTER / 2, 2), (THRIFT_AFTER * 2, 1)] {
         let mut turns =
-            Vec::from_iter((0..=CALLS_A_ROUND).map(|_| admission.enter(Priority::Commit, 0)));
-        let last = turns.pop().unwrap().unwrap();
+            Vec::from_iter((0..=CALLS_A_ROUND).map(|_| enter(&admission, Priority::Commit)));
+        let mut last = turns.pop().unwrap();
         sleep(wait).await;
         drop(turns);
         last.take_turn().await;

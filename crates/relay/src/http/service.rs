@@ -18,6 +18,7 @@ use super::handoff::Handoff;
 use super::lag::Lag;
 use super::metrics::Metrics;
 use super::seal::{Exchange, Identity, PublicKey};
+use super::session::Inflow;
 use super::unread::Unread;
 use super::vitals::Vitals;
 use super::{Endpoint, ORDINARY_CALL};
@@ -37,6 +38,7 @@ const ABSENCE: Duration = Duration::from_secs(1);
 
 pub struct Service {
     pub relay: Relay,
+    pub inflow: Inflow,
     pub sockets_lag: Lag,
     pub workers_lag: Lag,
     pub metrics: Metrics,
@@ -57,6 +59,7 @@ impl Service {
         let threads = Handle::current().metrics().num_workers();
         Arc::new(Self {
             relay,
+            inflow: Inflow::default(),
             sockets_lag: Lag::new(),
             workers_lag: Lag::new(),
             metrics,
@@ -189,8 +192,7 @@ impl Caller {
             Err(reply) => return Some(self.decline(*reply)),
         };
         let reply = self.work(move |service| async move {
-            entry.take_turn().await;
-            service.relay.serve_anyone(key, &call).await
+            service.relay.work_for_reader(entry, key, &call).await
         });
         reply.await
     }

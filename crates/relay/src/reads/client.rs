@@ -96,6 +96,21 @@ impl Reader {
         }
     }
 
+    /// The same for a writer. It waits out a relay's queue, since in the bucket it would add more load.
+    async fn ask_for_writer(&self, log: TableId, query: Query) -> Result<Option<Found>> {
+        for _ in 0..2 {
+            let (began, found) = (Instant::now(), self.ask(log, query.clone()).await);
+            if found.is_some() || began.elapsed() < self.objects.policy().patience / 2 {
+                return Ok(found);
+            }
+            let owner = self.relays.owner(log.into()).await;
+            if !owner.is_some_and(|relay| self.relays.contact(&relay).has_queue()) {
+                return Ok(None);
+            }
+        }
+        Err(Error::Unavailable("the relays are overloaded; try again".to_owned()))
+    }
+
     /// Asks the relay of `log`, and then the next, until one answers or the bucket is the better way.
     async fn ask(&self, log: TableId, query: Query) -> Option<Found> {
         let (patience, slow) = (self.objects.policy().patience, self.objects.usual_read() * 16);
@@ -249,7 +264,7 @@ impl Remote for Reader {
 
     fn describe(&self, table: TableId) -> BoxFuture<'_, Option<Description>> {
         Box::pin(async move {
-            let found = self.ask(table, Query::Description(table)).await?;
+            let found = self.ask_for_writer(table, Query::Description(table)).await.ok()??;
             if let Found::Description(description) = found { Some(description) } else { None }
         })
     }
@@ -305,7 +320,7 @@ impl Remote for Reader {
         Box::pin(async move {
             let query = Query::Excerpt(lookup.clone());
             let found = match lookup.is_for_writer {
-                true => self.ask(self.home(), query).await,
+                true => self.ask_for_writer(self.home(), query).await?,
                 false => self.read(self.home(), query).await?,
             };
             Ok(if let Some(Found::Excerpt(state)) = found { Some(*state) } else { None })

@@ -22,9 +22,7 @@ async fn surge(seed: u64, mix: Mix, callers: usize) -> Result<(), String> {
     at_most(0, load.strays(), "writers raced the relay")
 }
 
-/// A known issue: see `journal/bugs/narrow-link-held-its-writers.md`.
 #[test]
-#[should_panic = "writers raced the relay"]
 fn transactions_keep_their_rate_when_the_coordinators_link_is_full() {
     crate::meets_its_limit_on(1..5, async |seed| {
         let (bytes, callers) = [(4000, 120), (16_000, 40)][seed as usize % 2];
@@ -36,16 +34,54 @@ const APPENDS: Mix = Mix { writers: 100, tables: 40, width: 1, bytes: 16_000 };
 
 #[test]
 fn appends_keep_their_rate_when_their_relays_link_is_full() {
-    for seed in [1, 3] {
-        crate::meets_its_limit_on(seed..seed + 1, async |seed| surge(seed, APPENDS, 60).await);
-    }
+    crate::meets_its_limit_on(1..4, async |seed| surge(seed, APPENDS, 60).await);
 }
 
-/// A known issue: see `journal/bugs/a-full-links-backlog-outlasts-its-surge.md`.
+/// One segment at a time fills the link, and small requests still get by.
 #[test]
-#[should_panic = "commits took over 1s"]
-fn the_backlog_of_a_full_link_is_gone_30_seconds_after_its_surge() {
-    crate::meets_its_limit_on(2..3, async |seed| surge(seed, APPENDS, 60).await);
+fn so_do_those_to_one_table() {
+    crate::meets_its_limit_on(1..4, async |seed| {
+        surge(seed, Mix { tables: 1, ..APPENDS }, 60).await
+    });
+}
+
+/// The backlog of such a surge takes half a minute to go. Writers who will not wait so long are told
+/// that their commits were not saved.
+#[test]
+fn nine_tenths_are_kept_and_new_commits_are_prompt_ten_seconds_after_the_surge() {
+    crate::meets_its_limit_on(1..7, async |seed| {
+        let mut world = World::new(Profile::S3, seed);
+        world.options.timeout = SECOND * [60, 5][seed as usize % 2];
+        let load = Load::start(world, &["a"], APPENDS).await;
+        load.world.wires.limit("a", 1e6);
+        load.best_rate(60).await;
+        let best = load.best_rate(60).await;
+        load.offer(best * 2.0, SECOND * 20).await;
+        let kept = load.rate(SECOND * 15);
+        if kept < best * 0.9 {
+            return Err(format!("it saved {kept:.0} a second, and {best:.0} before"));
+        }
+        load.offer(best / 4.0, SECOND * 10).await;
+        load.keeps_up(best / 4.0, SECOND * 2, SECOND).await?;
+        at_most(0, load.unknown.load(Relaxed), "commits have unknown outcomes")?;
+        at_most(0, load.strays(), "writers raced the relay")
+    });
+}
+
+/// At 8 MB a second, with no limit on the link.
+const HEAVY: f64 = 500.0;
+
+#[test]
+fn a_store_that_has_become_slower_does_not_pass_for_a_full_link() {
+    crate::meets_its_limit_on(1..5, async |seed| {
+        let load = Load::start(World::new(Profile::S3, seed), &["a"], APPENDS).await;
+        load.offer(HEAVY, SECOND * 3).await;
+        let slower = [SECOND / 7, SECOND / 3][seed as usize % 2];
+        load.world.slow_down(slower);
+        load.keeps_up(HEAVY, SECOND * 10, SECOND * 5).await?;
+        load.keeps_up(HEAVY, SECOND * 2, SECOND / 2 + slower * 6).await?;
+        at_most(0, load.strays(), "writers raced the relay")
+    });
 }
 
 #[derive(Default)]
@@ -67,9 +103,7 @@ async fn read_as_a_new_process(load: Arc<Load>, reads: Arc<Reads>) {
     reads.strayed.fetch_add(segments.load(Relaxed).min(1), Relaxed);
 }
 
-/// A known issue: see `journal/bugs/far-relay-rationed-its-readers.md`.
 #[test]
-#[should_panic = "commits took over 3s"]
 fn readers_who_fill_a_relays_link_neither_crowd_out_commits_nor_go_to_the_bucket() {
     crate::meets_its_limit_on(1..4, async |seed| {
         let mix = Mix { writers: 50, tables: 1, width: 1, bytes: 1000 };

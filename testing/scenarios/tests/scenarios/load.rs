@@ -1,12 +1,13 @@
 //! Commits and reads that are started on a schedule, whatever becomes of the earlier ones.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use ledgerline_format::TableId;
+use ledgerline_format::{Error, TableId};
 use ledgerline_kit::{Process, World, definition, edit};
 use ledgerline_relay::Via;
 use parking_lot::Mutex;
@@ -31,6 +32,8 @@ pub struct Load {
     mix: Mix,
     /// When each commit was due, and when it was saved.
     saved: Mutex<Vec<(Instant, Instant)>>,
+    /// How many ended with an unknown outcome.
+    pub unknown: AtomicU64,
 }
 
 /// Starts so many tasks a second for so long.
@@ -59,7 +62,8 @@ impl Load {
         }
         sleep(SECOND).await;
         let writers = Vec::from_iter((0..mix.writers).map(|_| world.process(Via::Auto)));
-        let load = Arc::new(Self { world, tables, writers, mix, saved: Mutex::default() });
+        let (saved, unknown) = Default::default();
+        let load = Arc::new(Self { world, tables, writers, mix, saved, unknown });
         join_all((0..mix.writers).map(|number| load.clone().commit(number))).await;
         load
     }
@@ -78,8 +82,10 @@ impl Load {
             }
             edits.push(edit(table, change));
         }
-        if me.writer.commit(edits).await.is_ok() {
-            self.saved.lock().push((due, Instant::now()));
+        match me.writer.commit(edits).await {
+            Ok(_) => self.saved.lock().push((due, Instant::now())),
+            Err(Error::CommitUnknown(_)) => drop(self.unknown.fetch_add(1, Relaxed)),
+            Err(_) => {}
         }
     }
 

@@ -65,3 +65,14 @@ fn a_relay_that_has_only_known_a_slow_store_catches_up() {
         load.keeps_up(120.0, SECOND * 2, SECOND * 4).await
     });
 }
+
+#[test]
+fn transactions_that_are_slow_on_a_quick_store_get_more_turns_at_once() {
+    crate::meets_its_limit_on(1..4, async |seed| {
+        let mix = Mix { tables: 8, width: 3, ..PAIRS };
+        let load = Load::start(World::new(Profile::S3, seed), &["a", "b", "c"], mix).await;
+        load.world.wires.delay(Duration::from_millis(120));
+        load.offer(250.0, SECOND * 10).await;
+        load.keeps_up(250.0, SECOND * 2, SECOND * 4).await
+    });
+}

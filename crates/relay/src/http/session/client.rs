@@ -185,7 +185,7 @@ impl Connection {
             if header.length > LARGEST_MESSAGE {
                 return Err(io::Error::other("an answer is too large"));
             }
-            let message = header.open(&self.0.exchange, &mut from).await?;
+            let message = header.open(&self.0.exchange, &mut from, drop).await?;
             let mut state = self.0.state.lock();
             (state.last_heard, state.owed_since) = (Some(Instant::now()), None);
             state.silent_spans = 0;

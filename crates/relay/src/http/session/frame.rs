@@ -64,16 +64,18 @@ impl Header {
         Ok(Self { kind, number: bytes.get_u64(), length: bytes.get_u32() as usize })
     }
 
-    /// Reads and opens the message that follows. Check its length first.
+    /// Reads and opens the message that follows. Check its length first. `note` is told of its bytes as they come.
     pub async fn open(
         self,
         exchange: &Exchange,
         from: &mut (impl AsyncRead + Unpin),
+        mut note: impl FnMut(usize),
     ) -> io::Result<Bytes> {
         let mut sealed = Vec::with_capacity(self.length).limit(self.length);
         while sealed.has_remaining_mut() {
-            if from.read_buf(&mut sealed).await? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
+            match from.read_buf(&mut sealed).await? {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                bytes => note(bytes),
             }
         }
         let message = exchange.open_after(&self.to_bytes(), sealed.into_inner());

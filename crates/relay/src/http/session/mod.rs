@@ -9,10 +9,12 @@
 
 mod client;
 mod frame;
+mod inflow;
 mod outbox;
 mod server;
 
 pub use client::Session;
+pub use inflow::Inflow;
 pub use server::serve;
 
 /// No HTTP request begins with this byte, and the empty line has any HTTP server judge it at once.

@@ -40,8 +40,8 @@ pub async fn serve(service: Arc<Service>, socket: Connection, draining: Cancella
     let ticket = opening.strip_prefix(PREFACE).unwrap_or_default();
     let Some(exchange) = service.accept(ticket, PATH) else { return };
     service.metrics.sessions.inc();
-    let caller = Caller::new(service, exchange.peer());
-    let session = Session { exchange, caller, outbox: Outbox::default() };
+    let caller = Caller::new(service.clone(), exchange.peer());
+    let session = Session { service, exchange, caller, outbox: Outbox::default() };
     let ended = tokio::select! {
         biased;
         Err(error) = session.outbox.write_to(to, Vec::new(), || false) => Err(error),
@@ -60,6 +60,7 @@ async fn within<T>(span: Duration, read: impl Future<Output = io::Result<T>>) ->
 }
 
 struct Session {
+    service: Arc<Service>,
     exchange: Exchange,
     caller: Caller,
     outbox: Outbox,
@@ -124,7 +125,7 @@ impl Session {
 
     /// Keeps no message before it has room for it.
     async fn take_in(&self, header: Header, from: &mut Reader) -> io::Result<Received<'_>> {
-        let Self { exchange, caller, .. } = self;
+        let Self { service, exchange, caller, .. } = self;
         let room = match header.kind {
             Kind::Ask(endpoint) if header.length > endpoint.largest() => {
                 Err(Received::Skipped(None))
@@ -136,8 +137,15 @@ impl Session {
             Kind::Cancel | Kind::KeepAlive if header.length == OVERHEAD => Ok(None),
             _ => return Err(io::Error::other("no caller sends such a frame")),
         };
+        // Only those who may write can keep others from leaving.
+        let mut arrival = matches!(room, Ok(Some(_))).then(|| service.inflow.begin());
+        let note = |bytes| {
+            if arrival.as_mut().is_some_and(|it| it.note(bytes)) && service.relay.may_serve() {
+                service.relay.fall_behind();
+            }
+        };
         match room {
-            Ok(room) => Ok(Received::Whole(header.open(exchange, from).await?, room)),
+            Ok(room) => Ok(Received::Whole(header.open(exchange, from, note).await?, room)),
             Err(unread) => header.skip(from).await.map(|()| unread),
         }
     }
