@@ -26,6 +26,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [staged-rows.md](staged-rows.md): a transaction's rows go straight to its tables' relays, and its coordinator gets only their names.
 - [overload.md](overload.md): why 5,000 writers collapsed the lake, and the twelve changes against it.
 - [bounded-memory.md](bounded-memory.md): why servers' memory grew, and thirty minutes in which it did not.
+- [one-rule-for-overload.md](one-rule-for-overload.md): a budget of bytes that only an overloaded relay has, and why two designs before it were taken back.
 - [reactions-to-overload.md](reactions-to-overload.md): stalled puts, a slower store, a full link and a full store.
 - [relay-overload.md](relay-overload.md): a relay past its limit for minutes, frozen there, and flooded with large calls.
 - [busy-relays.md](busy-relays.md): how a busy relay is told from a dead one, how it refuses calls, and the budget for leaving it.

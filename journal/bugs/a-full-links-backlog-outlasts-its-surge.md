@@ -9,6 +9,6 @@ On twelve seeds the best rate was measured as 42 to 57 a second, and the surge s
 
 **A wrong guess.** The rate falls by a third for a few seconds, about every 16 s. I took that for copies of puts that begin again 20 s after a congestion, and doubled that time at each relapse. No figure changed at all, so it was not kept.
 
-**Test.** That seed is now `the_backlog_of_a_full_link_is_gone_30_seconds_after_its_surge`, which is expected to fail. No limit or seed has changed, but a review found it weaker: it accepts any number of slow commits, and never reaches the check that no writer raced the relay.
+**Fix.** [The rule for overload](../one-rule-for-overload.md). Commits now wait in their callers, and new ones take every other turn, so they do not wait for the backlog. The cause of those falls was not traced.
 
-**Open.** The cause of those falls is not known. A relay that refused the excess promptly would have no such backlog.
+**Test.** For a while that seed was only expected to fail, which a review found weaker. It is back in the test, at its first limits. `nine_tenths_are_kept_and_new_commits_are_prompt_ten_seconds_after_the_surge` is stricter.

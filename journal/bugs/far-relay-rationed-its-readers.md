@@ -11,3 +11,5 @@
 **Test.** `full_links::readers_of_a_relay_that_is_only_far_away_are_not_rationed`.
 
 **Cost.** The older bug is open again: readers who fill a relay's link crowd out commits. That takes an overload, while the ration struck ordinary use. `readers_who_fill_a_relays_link_neither_crowd_out_commits_nor_go_to_the_bucket` is expected to fail.
+
+**Since then** [the rule for overload](../one-rule-for-overload.md) has mended that older bug, and both tests pass.

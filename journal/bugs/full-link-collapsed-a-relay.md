@@ -6,8 +6,8 @@
 
 **Cause.** Slow puts were sent again, up to five times. Nothing bounded the bytes that went to readers. And a late ping passed for a dead relay, since only a lack of CPU brought a beacon.
 
-**Fix.** A handle whose puts are mostly slow sends no copies. [Beacons for a full link](narrow-link-held-its-writers.md) and [a ration for readers](far-relay-rationed-its-readers.md) were tried and taken back, so transactions and readers can still swamp a link. [The design](../reactions-to-overload.md#a-full-link) has the rest.
+**Fix.** A handle whose puts are mostly slow sends no copies. [Beacons for a full link](narrow-link-held-its-writers.md) and [a ration for readers](far-relay-rationed-its-readers.md) were tried and taken back, and [one rule](../one-rule-for-overload.md) has since replaced both. [The design](../reactions-to-overload.md#a-full-link) has the rest.
 
-**Test.** `testing/scenarios/tests/scenarios/full_links.rs`, where two scenarios are expected to fail.
+**Test.** `testing/scenarios/tests/scenarios/full_links.rs`.
 
 **Cost.** Puts are hedged less for 20 s after a slow spell.

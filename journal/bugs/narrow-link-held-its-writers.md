@@ -15,3 +15,5 @@
 So is one seed of six in `slow_stores.rs`, where a store that is 1 s slower leaves 59 transactions a second, and the test demands 71. Its cause is not known. The beacons probably only shifted its random numbers, in which case the coordinator's turns met that limit by luck.
 
 `crates/relay/tests/full_link.rs` overfills a throttling proxy on real sockets. Every transaction is saved once, but all 16 writers left the relay in each of 20 runs, so its second test is expected to fail. Only calls cross that proxy, and not the relay's requests to the bucket.
+
+**Since then** [the rule for overload](../one-rule-for-overload.md) has mended all of these, and none of the tests is expected to fail.

@@ -1,0 +1,70 @@
+# One rule for overload
+
+**Problem.** A relay's admission knew only of its processors. When its link was full, everything that was offered still had to cross that link, and four things followed. A backlog outlasted its surge, readers crowded out commits, transactions left the relay and raced each other, and appends to one hot table stopped altogether.
+
+All figures are in simulated time, on the `s3` profile, with a link of 1 MB a second each way. That link loses no packets, and its transfers take equal turns. [The rule](../spec/commits.md#overload) has not met a real link that drops packets.
+
+## Why two earlier designs were taken back
+
+[A coordinator's turns](open-parts.md#a-coordinators-turns) went by the store's speed, and so took a full link for a slow store. [The readers' ration](bugs/far-relay-rationed-its-readers.md) made the opposite mistake, and took a far or slow store for a full link.
+Both guessed the cause from one time. The [beacons for a full link](bugs/narrow-link-held-its-writers.md) held callers however little the link carried.
+
+So this design does not guess. A cut is an experiment, which is undone if the delay does not fall. And a link that is too narrow is a fault with a trial of its own, and no overload.
+
+## The options
+
+| Option | |
+|---|---|
+| A budget of four times the best rate times the least time of a call, always in force | Not built. A locked table or a slow transaction fills it while the link is idle. And on a full link the least time itself grows, so the budget would follow the queue up |
+| A rate of bytes, and not a budget | Not built. It needs no accounts, but any error in the rate adds up to a queue, where a budget corrects itself |
+| Refuse commits that have waited some seconds | Not built. It would bound the backlog, but after any outage commits with a minute's timeout would fail where they now succeed |
+| Bookings, as before | Taken out. A refused call had already crossed the link and crossed it again, and a booked call went ahead of new ones, so the backlog delayed everybody |
+| **No budget until the relay's own requests are late, and callers ask before they send** | Chosen |
+
+## What each part gains
+
+A surge is twice the best rate for 20 s, and then a quarter of it. The best rate is that of callers who each wait for their last commit. Each row has three seeds before and six after. The proofs of rights changed between the two builds as well.
+
+| 16 kB commits of 100 writers | Before: best; kept; seeds with writers that left | After |
+|---|---|---|
+| Appends to 40 tables | 46 to 57; 95% or more; 0 | About 52; 96 to 100%; 0 |
+| Appends to one table | 25; 15 to 22%; 2 of 3 | About 38; 89% or more; 0 |
+| Transactions of two tables, 4 kB each | 30 to 73; all; 2 of 3 | About 80; 92% or more; 0 |
+| Transactions of two tables, 16 kB each | 12 to 21; all; 0 | About 23; 96% or more; 0 |
+
+Ten seconds after the surge, every new append to the 40 tables took over a second. Now no new commit of any of the four kinds does, on 24 runs.
+**It costs throughput at the peak:** the flooded link saved up to 60 appends a second, and the regulated one saves about 52.
+
+The parts were added one after another, and each figure is from the build before that part and the build with it.
+
+| Part | Without | With |
+|---|---|---|
+| The time of puts as a second sign. One large put fills a link while small gets slip by | One table: 59% kept on one seed of three, and 11 MB in progress | 87% or more |
+| Small calls need no room. A proof that had waited in the backlog came back as a new commit | New appends after the surge: at most 2.1 to 3.2 s | 1.1 to 1.2 s |
+| A backlog fills only half of the budget | New transactions' median: 1.0 to 1.3 s | 0.55 s |
+| The relay ends a wait before its caller's time does. Otherwise the oldest get turns just as they give up | With a timeout of 5 s: 71% kept, and 83% if the caller ends the wait | Over 90% |
+| The trial of a narrow link | 3 seeds of 19 missed, and some saved nothing for 12 s | None misses |
+| A beacon when many uploads arrive slowly, on real sockets | All 16 writers left | None does |
+
+## Wrong guesses
+
+- **That each late probe should cut the budget.** A put shows a cut only after the bytes from before it have gone. The budget swung by ten times, and experiments were judged before they had begun, which released the whole backlog at once. Now the next cut waits until the last is in effect, and for one more request's time.
+- **That a vain experiment should lift the budget.** One wrong verdict then sent 55 to 76 writers to the bucket. It now restores the budget and lets it grow quickly.
+- **That a probe which is still under way is a sample.** It is a lower bound. It passed for relief, so a store that was only slower was held at the least budget, and 4,461 of 5,000 commits took over 5 s.
+- **That a relay which receives little has a narrow link.** Its link may be full of copies. The trial now also counts the bytes that it has put.
+- **That the usual time can be read off an idle relay.** It rose with the first 300 ms of a flood of reads, which then did not look late.
+
+## The coordinator's turns
+
+They remain, since they bound the work of ordering transactions and not bytes. Two faults of theirs were mended.
+
+- The time of an unloaded transaction is a running mean, which is fed only while the fewest are under way. Turns were added once it had risen a little, and that ended the measuring. With a store that is 1 s slower, 59 to 69 transactions a second were saved on the worst seeds. Now 154 to 167 are.
+- On separate machines a coordinator kept to 128 turns, since one slow relay made every transaction take over 0.6 s. One whose own puts are quick now counts the store as sound.
+
+## What is left
+
+- **A store that suddenly gets slower pays for the experiment.** At 8 MB a second, commits wait up to some seconds longer, once. The test allows 5 s.
+- A backlog goes only as fast as the spare capacity allows. A writer that waits for each of its commits is slow until its own are through.
+- A relay that freezes within 2.5 s of a late probe is left only when its beacon is that old.
+- The caps on reads, openings and unread answers stay, as bounds on memory. So do the three rules that spare copies in any process.
+- With no relay nothing has changed.
