@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
+use ledgerline_bucket::Hedging;
 use ledgerline_format::{Commit, Error, Mark, Position, Result, TableId, Version, layout};
 use tokio::time::{Instant, sleep_until};
 
@@ -18,6 +19,8 @@ use crate::{Head, Log, Logs, Target};
 const BACKOFF: u32 = 4;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// For so long after a whole look, a quiet log is polled with one get.
+const LOOK_LASTS: Duration = Duration::from_secs(10);
 
 impl Head {
     /// Fails if it shows that the commits after this one cannot be had. It may be short of that one.
@@ -76,8 +79,14 @@ impl Poller {
     /// A head that is past this version, or else the settled one that its next look finds.
     pub async fn head_after(&mut self, version: Version) -> Result<Arc<Head>> {
         let (logs, log) = (self.logs.clone(), self.log.clone());
-        let mut look = pin!(async { logs.with_latest_verdicts(&log, log.look().await?).await });
-        let mut is_looking = self.heard.is_none();
+        let is_first = self.heard.is_none();
+        let mut look = pin!(async {
+            match if is_first { None } else { log.if_still_at(version).await? } {
+                Some(head) => Ok(head),
+                None => logs.with_latest_verdicts(&log, log.look().await?).await,
+            }
+        });
+        let mut is_looking = is_first;
         let head = loop {
             let published = log.claims.published.notified();
             let known = log.cached().filter(|_| self.heard.is_some()).inspect(|it| self.note(it));
@@ -111,6 +120,22 @@ impl Poller {
             let pause = heard.duration_since(stirred) / BACKOFF;
             heard.max(stirred) + pause.clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
         })
+    }
+}
+
+impl Log {
+    /// The head that is in hand, if it ends with this version and nothing seems to follow. The next
+    /// position may have been filled and trimmed, which only a later look shows.
+    async fn if_still_at(&self, version: Version) -> Result<Option<Arc<Head>>> {
+        let is_recent = self.staleness() < LOOK_LASTS && !self.objects.bucket().is_folder();
+        let is_still = |head: &Arc<Head>| {
+            head.state.table.mark.version == version && head.state.queue.is_empty()
+        };
+        let Some(head) = self.cached().filter(|head| is_recent && is_still(head)) else {
+            return Ok(None);
+        };
+        let next = layout::segment(self.id, head.state.position + 1);
+        Ok(self.objects.get(&next, Some(0..1), Hedging::Prompt).await?.is_none().then_some(head))
     }
 }
 

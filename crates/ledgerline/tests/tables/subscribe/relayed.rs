@@ -87,6 +87,20 @@ fn many_cost_the_store_what_one_does() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_quiet_table_costs_its_relay_under_two_gets_a_second_and_shows_a_direct_writers_commits()
+{
+    let (kit, table) = lake(0, Via::Direct, TableOptions::default()).await;
+    let (task, _) = subscriber(&kit).await;
+    sleep(Duration::from_secs(20)).await;
+    let gets = kit.count_keys(None, table.id().to_string());
+    sleep(Duration::from_secs(60)).await;
+    let gets = gets.load(std::sync::atomic::Ordering::Relaxed);
+    assert!(gets < 2 * 60, "{gets} gets");
+    let lag = longest_lag(&write(&table).await, task).await;
+    assert!(lag < Duration::from_millis(1500), "{lag:?}");
+}
+
 #[test]
 fn it_goes_on_when_relays_freeze_and_die() {
     on_each_seed(0..12, |seed| {
