@@ -12,6 +12,8 @@ use ledgerline_log::Head;
 pub const SHORTEST_PAUSE: Duration = Duration::from_secs(5);
 /// Between the resolves of a table whose backlog is heavy.
 pub const PRESSED_PAUSE: Duration = Duration::from_secs(1);
+/// Every reader plans each small file, so no more than these should gather between two merges.
+const GATHERED_FILES: usize = 1024;
 const IDLE_PAUSE: Duration = Duration::from_mins(5);
 const LONGEST_PAUSE: Duration = Duration::from_mins(30);
 /// Committers checkpoint by themselves every 32 positions, unless they stop before they can.
@@ -119,6 +121,20 @@ fn recent_commits(head: &Head, now: Time) -> u32 {
     let first = marks.filter(|mark| now.since(mark.time) < RIPE_AGE).map(|mark| mark.version).min();
     let count = first.map_or(0, |first| head.state.table.mark.version.saturating_sub(first) + 1);
     count.try_into().unwrap_or(u32::MAX)
+}
+
+/// How long a table takes to gain [`GATHERED_FILES`], if that is under the shortest usual pause.
+pub fn time_to_gather(head: &Head, now: Time) -> Option<Duration> {
+    let commits = head.tail.commits().iter().rev();
+    let recent = commits.take_while(|commit| now.since(commit.mark.time) < SHORTEST_PAUSE);
+    let (mut files, mut span) = (0, PRESSED_PAUSE);
+    for commit in recent {
+        // A commit of many files is no sign that more will follow.
+        files += commit.change.add.len().min(16);
+        span = span.max(now.since(commit.mark.time));
+    }
+    let time = (span * GATHERED_FILES as u32).checked_div(files as u32)?;
+    (time < SHORTEST_PAUSE).then(|| time.max(PRESSED_PAUSE))
 }
 
 /// Whether any value has ever been taken out of a table, with its row or with its column.

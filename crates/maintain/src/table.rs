@@ -188,6 +188,7 @@ impl TableState {
         }
         let pause = if self.has_many_keys { Pace::pause_if_large } else { Pace::pause };
         let usual = pause(pace, seen.last_commit, now).max(seen.least_pause);
+        let usual = time_to_gather(&self.table).map_or(usual, |time| time.min(usual));
         Some(usual.min(seen.chores_at.since(now).max(schedule::SHORTEST_PAUSE)))
     }
 
@@ -350,6 +351,12 @@ impl Tidying<'_> {
     }
 }
 
+/// By the head that is in hand.
+fn time_to_gather(table: &Table) -> Option<Duration> {
+    let logs = table.lake().logs();
+    schedule::time_to_gather(&*logs.log(table.id()).cached()?, logs.objects().now())
+}
+
 async fn merge_small_files(table: &Table, places: &Semaphore) -> Result<CompactReport> {
     let _place = places.acquire().await;
     table.light_compactor().run(|_, _| ()).await
@@ -363,7 +370,8 @@ async fn keep_merging(
     mut done: oneshot::Receiver<()>,
 ) -> CompactReport {
     let (mut report, mut began) = (CompactReport::default(), Instant::now());
-    while timeout_at(began + resolver.pause(), &mut done).await.is_err() {
+    let pause = || time_to_gather(table).unwrap_or(Duration::MAX).min(resolver.pause());
+    while timeout_at(began + pause(), &mut done).await.is_err() {
         began = Instant::now();
         match merge_small_files(table, places).await {
             Ok(merged) => report += merged,

@@ -51,6 +51,24 @@ async fn with_no_maintainer_writers_keep_small_files_few() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_fast_streams_small_files_are_merged_once_a_thousand_have_gathered() {
+    let world = World::new(1);
+    let table = world.lake().create_table("t", &schema(), &TableOptions::default()).await.unwrap();
+    run(Maintainer::new(&world.lake()));
+    let mut most = 0;
+    for tenth in 0..140 {
+        let appends = (0..50).map(|id| table.append(rows(&[(id, tenth)])));
+        let tick = sleep(Duration::from_millis(100));
+        tokio::join!(futures::future::try_join_all(appends), tick).0.unwrap();
+        // The maintainer has found the stream by then.
+        if tenth >= 80 && tenth % 5 == 0 {
+            most = most.max(files(&table).await);
+        }
+    }
+    assert!(most < 1600, "{most} files, where five seconds bring 2,500");
+}
+
 #[test]
 fn long_rewrites_hold_up_no_other_tables_upkeep() {
     on_each_seed(0..3, |seed| {
