@@ -158,3 +158,27 @@ The third did not change the CPU of large puts alone, and the fourth is within t
 | **Each tells the leader when it is due, and the later ones lose on a read** | Chosen. It is only advice, so no promise rests on it |
 
 `tenfold-lake`'s load collapsed before and after, with waits of seconds. I first blamed the disk. But the nodes' request threads ran for 2.4 s of each second and waited 20 for a core, as other work had the machine.
+
+## An object that a crowd asks for
+
+When `fleet` [collapsed](where-the-time-goes.md#why-the-last-were-last), callers asked for one root of 3.6 MB 1,300 times a second. A key is read at its leader, so one node sent 269 MB a second while the mean was 27.
+S3 serves 5,500 such gets a second, so this was the store's own limit and not its profile's. Another node took 16 GB and was killed. We put that down to its replies, which waited for their link in a queue with no bound.
+
+- A reply to a read that finds 48 MiB waiting on its link is now a failure, and its caller tries again.
+- A node that is asked again for 256 KiB or more of one object asks the leader only which chunks the object has now, which is a linearizable read. It keeps the last 32 such pieces, since a chunk never changes.
+
+To read from followers would have spread it over three nodes, where this spreads it over all. It has not been timed by itself.
+
+## What a request costs
+
+Under `tenfold-lake` at 2,000 commits a second, on a quiet machine, five nodes took 7.2 cores for 28,600 requests a second. That is 250 µs each, with 219 MB a second going to the disk.
+
+| | % |
+|---|--:|
+| The request threads' own code | 51 |
+| Their time in the kernel | 24 |
+| Writing and syncing files and logs | 12 |
+| Raft, and applying its entries | 11 |
+
+I had guessed at wake-ups, and planned to have the threads work in ticks. But futexes and `epoll` are only 7% there. No function has over 5%, and the largest are copies, the allocator and MD5.
+By crate, in a local profile, the request threads spend 11% in tokio, 10% in the allocator, 6% in s3s and 4% in each of the router, the links and the server. So nothing here is worth more than a few percent, and the way to a cheaper commit is fewer requests.

@@ -74,3 +74,36 @@ Most requests are not the commits' own. Of 45,000 a second at the 10% share:
 | Relays' start: the hint of every table | 3,300 |
 | Rosters and labels | 1,900 |
 | **Segments, packs and receipts** | **1,900** |
+
+## The second table
+
+**The question.** Since then, rights take [one signed request](../spec/commits.md#rights), appends pass undecided parts, and [less work follows the tables](work-that-follows-the-tables.md).
+Does the full size hold on the same machines, and if not, what gives way first?
+
+The product was that of `cdc2a825`, with the new starts of relays and maintainers and [the store's sharing of popular objects](store-speed.md#an-object-that-a-crowd-asks-for). The machines were new ones of the same sizes, and the host took 7 to 17% of their cores, so the two tables are no exact pair.
+
+**The full size still collapses, but its 10,000 appends a second hold by themselves.** The last two columns leave things out to find the next limit, so they are not `fleet`. Neither has subscribers on the hottest table.
+
+| | Full size, 60 s | 30%, 30 s | 50% with no transactions | Full rate with no transactions or analysts |
+|---|---|---|---|---|
+| Commits saved | 64,567 of 600,000 | 57,387 of 90,000 | 131,820 of 150,000 | All 300,000 |
+| The start: half of the machines, 90% and the last had saved it after | Never | 20.9, 33.5 s, never | 9.2, 11.8, 12.0 s | 5.5, 5.7, 5.7 s |
+| The rest | Never | Never | Never | 30.3, 30.5, 30.7 s, where the limit is 30.2 |
+| Commit phase, hottest table: p50 / p90 / p99 in ms | 10,901 / 26,043 / 34,467 | 642 / 1,774 / 3,619 | 858 / 8,439 / 18,374 | 168 / 292 / 494 |
+| The same for other warm appends | 8,009 / 12,936 / 21,993 | 434 / 1,034 / 2,145 | 108 / 271 / 937 | 237 / 880 / 1,425 |
+| The same for transactions | 36,706 / 52,575 / 60,831 | 11,330 / 22,913 / 24,115 | | |
+| A first append's opening | 344 / 7,604 / 15,919 | 77 / 242 / 681 | 90 / 1,044 / 11,591 | 75 / 261 / 1,097 |
+| A first read's opening | 2,603 / 11,526 / 43,959 | 159 / 487 / 2,484 | 138 / 2,449 / 5,563 | |
+| Clients: % computing, sending, taken, idle | 53, 27, 7, 14 | 12, 12, 8, 69 | 22, 18, 11, 49 | 13, 13, 11, 63 |
+| Relays | 18, 21, 16, 45 | 10, 19, 16, 56 | 13, 22, 17, 48 | 13, 22, 10, 55 |
+| Store, which waited under 2% for its disks | 11, 34, 11, 43 | 7, 24, 13, 55 | 9, 32, 13, 45 | 10, 34, 10, 44 |
+| Requests to the store a second | 129,000 | 46,000 | 78,000 | 54,000 |
+| Checked | Yes | Yes | Yes | No |
+
+The phases are of the calls that ended. In the last column a commit took 2.7 ms of processor time in writers, 1.9 in relays and 3.8 in the store, whose disks wrote 1.55 GB a second.
+
+- **Transactions give way first.** At 30% about 90 of 300 a second ended, with every kind of machine half idle, and each writer in turn got stuck behind one. That rate fits a coordinator that has fallen to its least number of turns, 128, at 1.4 s each.
+- **Then the hottest table's relay, by its readers.** At 50% it handled 101,000 packets and sent 130 MB a second, and TCP sent 1% of its segments again. Its readers then made 14,000 gets a second of their own. That table had up to 16,000 small files for each of them to plan.
+- **Then the herd on the lake log.** At full size, analysts who had left their relays made 38,000 gets a second of its segments, fetched its root at 426 MB a second, and filled their own machines. The store now bore that: no node sent over 73 MB a second, and none was killed.
+- **A slow machine still makes the tail.** With appends alone, quiet tables' p90 was three times the hottest's. The least idle relay had lost 24% of its cores, and is the likely cause, but the records do not say which relay served a call.
+- **One prefix is still asked too often.** Under load, callers made 8,000 gets a second under `lake/permits`, and a quarter to a half failed. Those are probably the beacons of relays that are behind.

@@ -510,3 +510,626 @@ The requests to the store, copies included: 45309 for each second of load.
 | writers | put tables/data | 0.7 | 664 | 7.0 | 0 |
 | writers | put tables/permits | 1389 | 78 | 0 | 0 |
 
+
+## `cdc2a825`, with the new starts: `fleet duration_s=60 history.commits=50000 streams.writers=15000 streams.rate=10000 analysts.people=30000 analysts.rate=12000 drain_s=20 commit.relays=12 commit.relay_machines=12 store.machines=48`; machines: 92
+
+The course of the run. Rates are for a second, and waits in ms.
+
+| From, s | Commits due | Saved | p50 | p99 | Reads due | Answered | p50 | p99 |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 9646 | 2220 | 14445 | never | 11486 | 4274 | 7233 | never |
+| 5 | 10383 | 1483 | never | never | 9640 | 1949 | never | never |
+| 10 | 9604 | 1142 | never | never | 7548 | 2070 | never | never |
+| 15 | 10381 | 786 | never | never | 5868 | 1920 | never | never |
+| 20 | 9610 | 751 | never | never | 4883 | 1236 | never | never |
+| 25 | 10397 | 615 | never | never | 4445 | 871 | never | never |
+| 30 | 9620 | 682 | never | never | 4310 | 598 | never | never |
+| 35 | 10348 | 1196 | never | never | 4255 | 353 | never | never |
+| 40 | 9624 | 592 | never | never | 4224 | 346 | never | never |
+| 45 | 10383 | 1423 | never | never | 4228 | 419 | never | never |
+| 50 | 9604 | 845 | never | never | 4248 | 623 | never | never |
+| 55 | 10397 | 642 | never | never | 4239 | 784 | never | never |
+| 60 | 0 | 97 |  |  | 0 | 904 |  |  |
+| 65 | 0 | 66 |  |  | 0 | 725 |  |  |
+| 70 | 0 | 224 |  |  | 0 | 1048 |  |  |
+| 75 | 0 | 140 |  |  | 0 | 816 |  |  |
+
+When machines had saved all the commits of a phase, in seconds.
+
+| Phase | The last was due | Half | 90% | The last | Which machine |
+|---|---|---|---|---|---|
+| The start | 5 | never | never | never | 41 |
+| The rest | 60 | never | never | never | 12 |
+
+The phases of the calls that ended, in ms.
+
+| Call and phase | p50 | p90 | p99 | % of all | % of the slowest 1% |
+|---|---|---|---|---|---|
+| **First commit to a table:** 346318, and 290121 never ended | never | never | never | | |
+| behind its caller's last | 5396 | 38024 | 54452 | 60 | 79 |
+| open | 344 | 7604 | 15919 | 10 | 1.4 |
+| commit or plan | 4324 | 15905 | 30072 | 30 | 20 |
+| **First read:** 240779, and 155357 never ended | never | never | never | | |
+| behind its caller's last | 2138 | 45289 | 60659 | 68 | 56 |
+| open | 2603 | 11526 | 43959 | 28 | 43 |
+| commit or plan | 101 | 1976 | 6293 | 3.5 | 1.1 |
+| **Transaction:** 60043, and 59419 never ended | never | never | never | | |
+| behind its caller's last | 0 | 429 | 8419 | 1.2 | 5.9 |
+| open | 696 | 3553 | 9475 | 3.7 | 5.6 |
+| prove | 0 | 0 | 52384 | 3.2 | 27 |
+| commit or plan | 36706 | 52575 | 60831 | 92 | 61 |
+| **Warm commit, hottest table:** 106930, and 101695 never ended | never | never | never | | |
+| behind its caller's last | 29825 | 40117 | 42840 | 67 | 59 |
+| commit or plan | 10901 | 26043 | 34467 | 33 | 41 |
+| **Warm commit, other tables:** 86698, and 84231 never ended | never | never | never | | |
+| behind its caller's last | 21813 | 39915 | 47126 | 72 | 70 |
+| commit or plan | 8009 | 12936 | 21993 | 28 | 30 |
+| **Warm read:** 106098, and 96826 never ended | never | never | never | | |
+| behind its caller's last | 18215 | 48792 | 61218 | 71 | 34 |
+| open | 3257 | 24909 | 60976 | 24 | 65 |
+| commit or plan | 637 | 3816 | 9204 | 4.4 | 1.2 |
+
+Which commits were the slowest.
+
+| Commits | % of all | % of the slowest 1% |
+|---|---|---|
+| First commit to a table | 58 | 54 |
+| Transaction | 10 | 11 |
+| Warm commit, hottest table | 18 | 19 |
+| Warm commit, other tables | 14 | 16 |
+| To the hottest table | 30 | 31 |
+| Due in the start | 8.0 | 1.6 |
+| Due in second 55 | 2.0 | 2.2 |
+| Due in second 25 | 2.0 | 2.2 |
+| Due in second 45 | 2.0 | 2.2 |
+| From machine 27 | 3.1 | 3.2 |
+| From machine 39 | 3.1 | 3.1 |
+| From machine 29 | 3.1 | 3.1 |
+
+The processes until 80 s, in cores.
+
+| Role | Processes | Computing | In the kernel | Waiting for a core | The busiest process | MB/s to disk | µs for a commit |
+|---|---|---|---|---|---|---|---|
+| analysts | 128 | 83 | 21 | 19 | 0.9 | 1.0 | 128791 |
+| observer | 1 | 0 | 0 | 0.1 | 0.1 | 0 | 73 |
+| relays | 12 | 17 | 6.3 | 12 | 3.1 | 0 | 29424 |
+| store | 48 | 20 | 14 | 43 | 0.8 | 288 | 42792 |
+| subscribers | 128 | 1.7 | 0.7 | 4.0 | 0.3 | 0.2 | 3013 |
+| upkeep | 8 | 1.1 | 0.5 | 3.0 | 0.3 | 0 | 1950 |
+| writers | 128 | 16 | 5.5 | 22 | 0.3 | 0.2 | 27098 |
+
+The machines until 80 s: each kind, with its least idle and those that took in and sent the most. The first six columns are % of the cores.
+
+| Machines of | Computing | In the kernel | Other programs | Taken by the host | Idle, for the disk | Idle | MB/s in | Out | Packets a ms | % sent again | MB/s to disk | % disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| **relays:** the mean of 12 | 18 | 6.5 | 14 | 16 | 0 | 45 | 30 | 35 | 46 | 0.3 | 0 | 0 |
+| machine 4 | 30 | 9.1 | 9.2 | 37 | 0 | 15 | 85 | 85 | 60 | 0.9 | 0 | 0 |
+| **store:** the mean of 48 | 11 | 7.4 | 27 | 11 | 0.8 | 43 | 18 | 36 | 38 | 0 | 6.7 | 8.5 |
+| machine 64 | 7.1 | 8.3 | 15 | 46 | 1.1 | 22 | 18 | 34 | 30 | 0.1 | 6.8 | 18 |
+| machine 54 | 12 | 5.8 | 31 | 3.4 | 0.6 | 48 | 21 | 40 | 40 | 0 | 6.6 | 6.0 |
+| machine 85 | 11 | 7.9 | 27 | 5.2 | 0.7 | 48 | 19 | 73 | 41 | 0 | 8.8 | 6.8 |
+| **writers:** the mean of 32 | 53 | 15 | 12 | 6.6 | 0 | 14 | 32 | 32 | 24 | 0.3 | 0 | 0 |
+| machine 25 | 53 | 11 | 5.5 | 26 | 0 | 4.5 | 21 | 21 | 17 | 0.4 | 0 | 0 |
+| machine 32 | 53 | 18 | 13 | 2.7 | 0 | 14 | 44 | 44 | 28 | 0.3 | 0 | 0 |
+
+The requests to the store, copies included: 128932 for each second of load.
+
+| Role | Request | A second | Mean ms | MB/s | Failed a second |
+|---|---|---|---|---|---|
+| analysts | get lake/checkpoints | 193 | 2757 | 426 | 8.8 |
+| analysts | get lake/end | 582 | 200 | 0 | 74 |
+| analysts | get lake/ends | 661 | 257 | 0 | 0.2 |
+| analysts | get lake/floor | 417 | 235 | 0.3 | 0.1 |
+| analysts | get lake/hint | 306 | 206 | 0.7 | 33 |
+| analysts | get lake/labels | 1257 | 140 | 0.3 | 34 |
+| analysts | get lake/log | 37779 | 362 | 101 | 1195 |
+| analysts | get lake/permits | 4360 | 125 | 0 | 2616 |
+| analysts | get lake/relays | 1095 | 254 | 0.7 | 399 |
+| analysts | get lake/rosters | 2907 | 362 | 2.9 | 3.2 |
+| analysts | get tables/checkpoints | 305 | 667 | 21 | 1.5 |
+| analysts | get tables/end | 536 | 228 | 0 | 0.2 |
+| analysts | get tables/ends | 1277 | 215 | 0 | 0.7 |
+| analysts | get tables/floor | 505 | 219 | 0 | 0.2 |
+| analysts | get tables/hint | 587 | 592 | 89 | 15 |
+| analysts | get tables/log | 18062 | 438 | 243 | 20 |
+| relays | get lake/checkpoints | 3.1 | 416 | 6.1 | 1.1 |
+| relays | get lake/checkpoints, for readers | 76 | 717 | 132 | 23 |
+| relays | get lake/end | 261 | 40 | 0 | 4.4 |
+| relays | get lake/end, for readers | 406 | 44 | 0 | 33 |
+| relays | get lake/ends | 321 | 36 | 0 | 0.1 |
+| relays | get lake/ends, for readers | 914 | 42 | 0 | 0.1 |
+| relays | get lake/floor, for readers | 435 | 48 | 0 | 0.4 |
+| relays | get lake/inbox | 249 | 58 | 3.0 | 0.3 |
+| relays | get lake/log | 2210 | 52 | 6.1 | 49 |
+| relays | get lake/log, for readers | 9135 | 89 | 31 | 760 |
+| relays | get tables/checkpoints, for readers | 104 | 60 | 1.9 | 0.2 |
+| relays | get tables/end | 1452 | 52 | 0.1 | 0.6 |
+| relays | get tables/end, for readers | 1896 | 50 | 0.1 | 0.1 |
+| relays | get tables/ends | 1275 | 56 | 0 | 0.3 |
+| relays | get tables/ends, for readers | 2518 | 50 | 0 | 0.2 |
+| relays | get tables/floor | 768 | 56 | 0 | 0.1 |
+| relays | get tables/floor, for readers | 1925 | 50 | 0 | 0.1 |
+| relays | get tables/inbox | 198 | 68 | 1.4 | 0.2 |
+| relays | get tables/log | 6544 | 52 | 7.2 | 2.3 |
+| relays | get tables/log, for readers | 5816 | 55 | 11 | 2.4 |
+| relays | get tables/packs, for readers | 29 | 101 | 12 | 6.7 |
+| relays | put lake/inbox | 15 | 99 | 6.5 | 0.1 |
+| relays | put tables/ends | 615 | 76 | 0.1 | 0.3 |
+| relays | put tables/hint | 49 | 75 | 1.2 | 0 |
+| relays | put tables/inbox | 22 | 142 | 1.1 | 0.1 |
+| relays | put tables/log | 2143 | 81 | 74 | 0.8 |
+| relays | put tables/packs | 25 | 219 | 13 | 0.1 |
+| relays | voucher tables/permits | 518 | 101 | 0 | 0.3 |
+| subscribers | get tables/data | 9.3 | 189 | 28 | 0.1 |
+| subscribers | get tables/log | 77 | 85 | 5.4 | 0 |
+| subscribers | get tables/packs | 91 | 71 | 26 | 2.1 |
+| upkeep | get lake/checkpoints | 1.1 | 131 | 1.8 | 0.5 |
+| upkeep | get lake/log | 1184 | 39 | 5.8 | 1.6 |
+| upkeep | get tables/ends | 477 | 38 | 0 | 0 |
+| upkeep | get tables/floor | 278 | 37 | 0 | 0 |
+| upkeep | get tables/log | 1527 | 41 | 12 | 0.4 |
+| upkeep | get tables/packs | 55 | 111 | 3.1 | 0.3 |
+| upkeep | put tables/data | 11 | 101 | 4.8 | 0 |
+| writers | get lake/checkpoints | 12 | 193 | 16 | 5.4 |
+| writers | get lake/inbox | 426 | 38 | 1.3 | 0 |
+| writers | get lake/labels | 600 | 64 | 0 | 10 |
+| writers | get lake/log | 1475 | 49 | 4.2 | 24 |
+| writers | get lake/permits | 4499 | 47 | 0 | 2005 |
+| writers | get lake/probes | 273 | 55 | 0 | 0 |
+| writers | get lake/relays | 393 | 59 | 0.3 | 129 |
+| writers | get lake/rosters | 1631 | 52 | 1.6 | 0 |
+| writers | get tables/ends | 275 | 53 | 0 | 0 |
+| writers | get tables/hint | 118 | 79 | 13 | 10 |
+| writers | get tables/log | 1299 | 70 | 11 | 0.1 |
+| writers | put lake/inbox | 34 | 77 | 4.1 | 0 |
+| writers | put tables/data | 1.2 | 385 | 11 | 0 |
+
+## `cdc2a825`, with the new starts: `fleet duration_s=30 history.commits=50000 streams.writers=4500 streams.rate=3000 analysts.people=9000 analysts.rate=3600 drain_s=5 commit.relays=12 commit.relay_machines=12 store.machines=48`; machines: 92
+
+The course of the run. Rates are for a second, and waits in ms.
+
+| From, s | Commits due | Saved | p50 | p99 | Reads due | Answered | p50 | p99 |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 2988 | 2208 | 531 | 5546 | 3600 | 3239 | 212 | 765 |
+| 3 | 3017 | 2692 | 475 | 18590 | 3609 | 3627 | 220 | 749 |
+| 6 | 3001 | 2270 | 617 | never | 3609 | 3574 | 226 | 877 |
+| 9 | 3001 | 1951 | 1323 | never | 3580 | 3508 | 261 | 1362 |
+| 12 | 2799 | 1860 | 3389 | never | 3603 | 3822 | 166 | 608 |
+| 15 | 3192 | 2056 | 12017 | never | 3603 | 3591 | 206 | 690 |
+| 18 | 2993 | 1614 | never | never | 3611 | 3608 | 175 | 729 |
+| 21 | 2984 | 1217 | never | never | 3606 | 3505 | 146 | 3755 |
+| 24 | 3019 | 1277 | never | never | 3610 | 2918 | 179 | never |
+| 27 | 2996 | 735 | never | never | 3605 | 3086 | 345 | 4196 |
+| 30 | 0 | 572 |  |  | 0 | 1451 |  |  |
+| 33 | 0 | 669 |  |  | 0 | 2.0 |  |  |
+
+When machines had saved all the commits of a phase, in seconds.
+
+| Phase | The last was due | Half | 90% | The last | Which machine |
+|---|---|---|---|---|---|
+| The start | 5 | 20.88 | 33.49 | never | 13 |
+| The rest | 30 | never | never | never | 33 |
+
+The phases of the calls that ended, in ms.
+
+| Call and phase | p50 | p90 | p99 | % of all | % of the slowest 1% |
+|---|---|---|---|---|---|
+| **First commit to a table:** 56320, and 16159 never ended | 975 | never | never | | |
+| behind its caller's last | 0 | 6477 | 20023 | 75 | 97 |
+| open | 77 | 242 | 681 | 5.8 | 0.7 |
+| commit or plan | 235 | 837 | 2235 | 19 | 2.8 |
+| **First read:** 78709, and 124 never ended | 176 | 564 | 3478 | | |
+| behind its caller's last | 0 | 0 | 1532 | 11 | 22 |
+| behind its process | 1.3 | 2.7 | 16 | 0.6 | 0 |
+| open | 159 | 487 | 2484 | 83 | 72 |
+| commit or plan | 3.8 | 36 | 194 | 5.8 | 5.5 |
+| computing, within those | 2.3 | 9.8 | 28 | 1.3 | 0.3 |
+| **Transaction:** 8939, and 5835 never ended | never | never | never | | |
+| behind its caller's last | 0 | 275 | 4214 | 1.8 | 17 |
+| open | 164 | 337 | 554 | 1.5 | 0.7 |
+| commit or plan | 11330 | 22913 | 24115 | 97 | 82 |
+| **Warm commit, hottest table:** 14656, and 5768 never ended | 5167 | never | never | | |
+| behind its caller's last | 0 | 8588 | 18935 | 70 | 94 |
+| commit or plan | 642 | 1774 | 3619 | 30 | 6.3 |
+| **Warm commit, other tables:** 10052, and 4841 never ended | 16633 | never | never | | |
+| behind its caller's last | 0 | 10114 | 21615 | 83 | 98 |
+| commit or plan | 434 | 1034 | 2145 | 17 | 2.0 |
+| **Warm read:** 29399, and 193 never ended | 277 | 1827 | 5165 | | |
+| behind its caller's last | 0 | 0 | 2144 | 9.8 | 9.2 |
+| behind its process | 1.1 | 2.2 | 15 | 0.3 | 0 |
+| open | 247 | 947 | 4081 | 85 | 78 |
+| commit or plan | 6.1 | 41 | 339 | 4.9 | 13 |
+| computing, within those | 4.5 | 15 | 34 | 1.2 | 0.2 |
+
+Which commits were the slowest.
+
+| Commits | % of all | % of the slowest 1% |
+|---|---|---|
+| First commit to a table | 63 | 50 |
+| Transaction | 9.9 | 18 |
+| Warm commit, hottest table | 16 | 18 |
+| Warm commit, other tables | 11 | 15 |
+| To the hottest table | 30 | 34 |
+| Due in the start | 16 | 0 |
+| Due in second 25 | 3.9 | 7.8 |
+| Due in second 28 | 3.4 | 7.4 |
+| Due in second 29 | 3.3 | 7.4 |
+| From machine 15 | 3.1 | 3.5 |
+| From machine 12 | 3.1 | 3.4 |
+| From machine 13 | 3.1 | 3.4 |
+
+The processes until 35 s, in cores.
+
+| Role | Processes | Computing | In the kernel | Waiting for a core | The busiest process | MB/s to disk | µs for a commit |
+|---|---|---|---|---|---|---|---|
+| analysts | 128 | 15 | 5.4 | 2.7 | 0.2 | 1.0 | 12501 |
+| observer | 1 | 0 | 0 | 0 | 0 | 0 | 26 |
+| relays | 12 | 9.2 | 5.3 | 6.3 | 2.3 | 0 | 8873 |
+| store | 48 | 14 | 12 | 20 | 0.7 | 361 | 15754 |
+| subscribers | 128 | 1.4 | 0.7 | 0.6 | 0.2 | 0.3 | 1275 |
+| upkeep | 8 | 1.3 | 0.6 | 1.9 | 0.6 | 0 | 1181 |
+| writers | 128 | 5.6 | 2.1 | 1.9 | 0.1 | 0.3 | 4748 |
+
+The machines until 35 s: each kind, with its least idle and those that took in and sent the most. The first six columns are % of the cores.
+
+| Machines of | Computing | In the kernel | Other programs | Taken by the host | Idle, for the disk | Idle | MB/s in | Out | Packets a ms | % sent again | MB/s to disk | % disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| **relays:** the mean of 12 | 9.6 | 5.5 | 13 | 16 | 0 | 56 | 14 | 40 | 34 | 0.1 | 0 | 0 |
+| machine 0 | 19 | 10 | 16 | 28 | 0 | 28 | 30 | 143 | 57 | 1.0 | 0 | 0 |
+| machine 6 | 9.5 | 7.0 | 15 | 35 | 0 | 34 | 51 | 51 | 42 | 0 | 0 | 0 |
+| **store:** the mean of 48 | 7.1 | 6.3 | 18 | 13 | 1.0 | 55 | 13 | 14 | 21 | 0 | 8.4 | 11 |
+| machine 64 | 4.8 | 7.2 | 11 | 55 | 1.6 | 20 | 12 | 12 | 17 | 0 | 7.7 | 26 |
+| machine 61 | 7.3 | 6.2 | 18 | 11 | 0.9 | 56 | 18 | 19 | 23 | 0 | 8.4 | 8.6 |
+| machine 63 | 6.9 | 5.5 | 23 | 5.2 | 0.8 | 59 | 15 | 19 | 24 | 0 | 9.0 | 6.8 |
+| **writers:** the mean of 32 | 12 | 4.6 | 7.0 | 7.6 | 0 | 69 | 14 | 14 | 9.5 | 0.3 | 0 | 0 |
+| machine 25 | 19 | 8.6 | 7.0 | 28 | 0 | 37 | 27 | 27 | 13 | 0.3 | 0 | 0 |
+| machine 30 | 19 | 8.5 | 9.3 | 10 | 0 | 53 | 45 | 45 | 16 | 0.2 | 0 | 0 |
+
+The requests to the store, copies included: 46067 for each second of load.
+
+| Role | Request | A second | Mean ms | MB/s | Failed a second |
+|---|---|---|---|---|---|
+| analysts | get lake/checkpoints | 1.1 | 131 | 1.5 | 0.6 |
+| analysts | get lake/labels | 1943 | 35 | 0.7 | 0 |
+| analysts | get lake/log | 211 | 32 | 0.2 | 0 |
+| analysts | get lake/permits | 305 | 30 | 0 | 0 |
+| analysts | get lake/relays | 690 | 36 | 0.7 | 6.6 |
+| analysts | get lake/rosters | 1197 | 36 | 1.2 | 0 |
+| relays | get lake/checkpoints | 1.8 | 220 | 3.6 | 1.0 |
+| relays | get lake/end | 116 | 32 | 0 | 0.2 |
+| relays | get lake/end, for readers | 368 | 34 | 0 | 0.8 |
+| relays | get lake/ends | 366 | 34 | 0 | 0 |
+| relays | get lake/ends, for readers | 1135 | 37 | 0 | 0 |
+| relays | get lake/floor | 127 | 33 | 0 | 0 |
+| relays | get lake/floor, for readers | 355 | 35 | 0 | 0 |
+| relays | get lake/log | 702 | 35 | 0.4 | 0 |
+| relays | get lake/log, for readers | 2482 | 37 | 1.5 | 0.2 |
+| relays | get tables/checkpoints, for readers | 178 | 37 | 2.8 | 0.1 |
+| relays | get tables/end | 827 | 38 | 0 | 0 |
+| relays | get tables/end, for readers | 2087 | 36 | 0.1 | 0 |
+| relays | get tables/ends | 983 | 38 | 0 | 0.1 |
+| relays | get tables/ends, for readers | 2320 | 36 | 0 | 0.1 |
+| relays | get tables/floor | 1085 | 36 | 0 | 0.1 |
+| relays | get tables/floor, for readers | 2161 | 36 | 0 | 0 |
+| relays | get tables/hint | 304 | 40 | 0 | 0 |
+| relays | get tables/hint, for readers | 214 | 37 | 0 | 0 |
+| relays | get tables/inbox | 106 | 39 | 0 | 0 |
+| relays | get tables/log | 6719 | 39 | 8.3 | 0.4 |
+| relays | get tables/log, for readers | 5443 | 39 | 6.6 | 1.9 |
+| relays | get tables/packs, for readers | 23 | 106 | 8.1 | 5.3 |
+| relays | put tables/ends | 718 | 63 | 0.1 | 0.1 |
+| relays | put tables/log | 3328 | 66 | 117 | 0 |
+| relays | put tables/packs | 30 | 226 | 14 | 0.1 |
+| relays | voucher tables/end | 280 | 38 | 0 | 0 |
+| relays | voucher tables/end, for readers | 240 | 37 | 0 | 0 |
+| relays | voucher tables/permits | 501 | 65 | 0 | 0 |
+| subscribers | get lake/rosters | 121 | 43 | 0.1 | 0 |
+| subscribers | get tables/data | 13 | 152 | 40 | 0 |
+| subscribers | get tables/log | 137 | 53 | 14 | 0.7 |
+| subscribers | get tables/packs | 251 | 49 | 57 | 2.8 |
+| upkeep | get lake/checkpoints | 0.7 | 281 | 1.5 | 0.3 |
+| upkeep | get lake/end | 116 | 31 | 0 | 0.2 |
+| upkeep | get lake/ends | 190 | 34 | 0 | 0 |
+| upkeep | get lake/log | 1097 | 33 | 1.3 | 0 |
+| upkeep | get tables/end | 360 | 35 | 0 | 0 |
+| upkeep | get tables/ends | 809 | 34 | 0 | 0 |
+| upkeep | get tables/floor | 467 | 33 | 0 | 0 |
+| upkeep | get tables/hint | 166 | 36 | 0 | 0 |
+| upkeep | get tables/log | 2393 | 39 | 24 | 1.2 |
+| upkeep | get tables/packs | 261 | 61 | 13 | 1.1 |
+| upkeep | put tables/data | 5.8 | 135 | 12 | 0.1 |
+| writers | get lake/labels | 361 | 41 | 0 | 0 |
+| writers | get lake/relays | 260 | 39 | 0.3 | 2.6 |
+| writers | get lake/rosters | 522 | 38 | 0.5 | 0 |
+| writers | put tables/data | 1.6 | 299 | 16 | 0 |
+
+## `cdc2a825`, with the new starts: `fleet duration_s=30 history.commits=50000 streams.writers=7500 streams.rate=5000 analysts.people=15000 analysts.rate=6000 drain_s=5 streams.multi_table_share=0 subscribers.on_hottest=0 commit.relays=12 commit.relay_machines=12 store.machines=48`; machines: 92
+
+The course of the run. Rates are for a second, and waits in ms.
+
+| From, s | Commits due | Saved | p50 | p99 | Reads due | Answered | p50 | p99 |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 4996 | 4581 | 248 | 1094 | 5991 | 5613 | 157 | 811 |
+| 3 | 5018 | 4316 | 298 | 4847 | 6028 | 4881 | 270 | 5348 |
+| 6 | 4991 | 3951 | 694 | 10058 | 5989 | 5223 | 555 | never |
+| 9 | 5026 | 4268 | 1213 | 23089 | 5964 | 4279 | 1412 | never |
+| 12 | 4657 | 3859 | 2240 | never | 6008 | 4559 | 2528 | never |
+| 15 | 5307 | 3164 | 5274 | never | 6010 | 4169 | 3259 | never |
+| 18 | 5017 | 2611 | 10765 | never | 6023 | 4849 | 3588 | never |
+| 21 | 4965 | 1776 | 10100 | never | 6004 | 5317 | 2356 | never |
+| 24 | 5028 | 2424 | 7903 | never | 6001 | 7110 | 397 | never |
+| 27 | 4991 | 3581 | 5551 | never | 6013 | 6752 | 215 | never |
+| 30 | 0 | 3910 |  |  | 0 | 2385 |  |  |
+| 33 | 0 | 5491 |  |  | 0 | 712 |  |  |
+
+When machines had saved all the commits of a phase, in seconds.
+
+| Phase | The last was due | Half | 90% | The last | Which machine |
+|---|---|---|---|---|---|
+| The start | 5 | 9.22 | 11.76 | 11.99 | 26 |
+| The rest | 30 | never | never | never | 32 |
+
+The phases of the calls that ended, in ms.
+
+| Call and phase | p50 | p90 | p99 | % of all | % of the slowest 1% |
+|---|---|---|---|---|---|
+| **First commit to a table:** 109819, and 12199 never ended | 1060 | never | never | | |
+| behind its caller's last | 0 | 9818 | 17458 | 73 | 53 |
+| open | 90 | 1044 | 11591 | 17 | 24 |
+| commit or plan | 103 | 457 | 5565 | 10 | 23 |
+| **First read:** 130944, and 7074 never ended | 319 | 7336 | never | | |
+| behind its caller's last | 0 | 3364 | 10053 | 52 | 59 |
+| behind its process | 1.0 | 3.2 | 27 | 0.1 | 0 |
+| open | 138 | 2449 | 5563 | 41 | 26 |
+| commit or plan | 6.0 | 67 | 5015 | 7.4 | 15 |
+| computing, within those | 2.0 | 10 | 34 | 0.2 | 0.1 |
+| **Warm commit, hottest table:** 25536, and 4020 never ended | 5784 | never | never | | |
+| behind its caller's last | 556 | 11449 | 17990 | 59 | 41 |
+| commit or plan | 858 | 8439 | 18374 | 41 | 59 |
+| **Warm commit, other tables:** 14631, and 1968 never ended | 1752 | never | never | | |
+| behind its caller's last | 243 | 11080 | 17405 | 95 | 99 |
+| commit or plan | 108 | 271 | 937 | 4.7 | 1.4 |
+| **Warm read:** 49150, and 5475 never ended | 2454 | never | never | | |
+| behind its caller's last | 0 | 4022 | 10295 | 42 | 55 |
+| open | 208 | 5208 | 5482 | 52 | 24 |
+| commit or plan | 10 | 88 | 5130 | 5.6 | 22 |
+| computing, within those | 3.3 | 20 | 44 | 0.3 | 0.1 |
+
+Which commits were the slowest.
+
+| Commits | % of all | % of the slowest 1% |
+|---|---|---|
+| First commit to a table | 73 | 67 |
+| Warm commit, hottest table | 17 | 22 |
+| Warm commit, other tables | 9.8 | 11 |
+| To the hottest table | 25 | 29 |
+| Due in the start | 16 | 0 |
+| Due in second 29 | 3.3 | 11 |
+| Due in second 28 | 3.4 | 10 |
+| Due in second 25 | 3.9 | 9.7 |
+| From machine 14 | 3.1 | 4.2 |
+| From machine 25 | 3.1 | 4.0 |
+| From machine 27 | 3.2 | 4.0 |
+
+The processes until 35 s, in cores.
+
+| Role | Processes | Computing | In the kernel | Waiting for a core | The busiest process | MB/s to disk | µs for a commit |
+|---|---|---|---|---|---|---|---|
+| analysts | 128 | 29 | 8.8 | 11 | 0.4 | 1.5 | 9926 |
+| observer | 1 | 0 | 0 | 0 | 0 | 0 | 10 |
+| relays | 12 | 12 | 6.4 | 11 | 2.3 | 0 | 4913 |
+| store | 48 | 18 | 15 | 37 | 0.8 | 594 | 8756 |
+| subscribers | 128 | 0.6 | 0.3 | 1.7 | 0.1 | 0 | 229 |
+| upkeep | 8 | 1.4 | 0.6 | 5.0 | 0.8 | 0 | 543 |
+| writers | 128 | 12 | 3.8 | 9.5 | 0.2 | 0.7 | 4122 |
+
+The machines until 35 s: each kind, with its least idle and those that took in and sent the most. The first six columns are % of the cores.
+
+| Machines of | Computing | In the kernel | Other programs | Taken by the host | Idle, for the disk | Idle | MB/s in | Out | Packets a ms | % sent again | MB/s to disk | % disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| **relays:** the mean of 12 | 13 | 6.6 | 15 | 17 | 0 | 48 | 17 | 65 | 50 | 0.2 | 0 | 0 |
+| machine 0 | 16 | 8.4 | 8.5 | 48 | 0 | 19 | 21 | 26 | 57 | 1.2 | 0 | 0 |
+| machine 1 | 19 | 9.7 | 21 | 7.2 | 0 | 43 | 43 | 130 | 101 | 1.0 | 0 | 0 |
+| **store:** the mean of 48 | 9.4 | 7.7 | 24 | 13 | 1.2 | 45 | 21 | 23 | 30 | 0 | 14 | 13 |
+| machine 71 | 6.4 | 8.0 | 9.2 | 56 | 1.8 | 18 | 20 | 20 | 22 | 0.1 | 13 | 31 |
+| machine 79 | 11 | 7.2 | 29 | 8.8 | 1.0 | 43 | 26 | 26 | 32 | 0 | 15 | 10 |
+| machine 57 | 8.9 | 8.4 | 23 | 3.6 | 1.0 | 55 | 19 | 75 | 30 | 0 | 14 | 8.8 |
+| **writers:** the mean of 32 | 22 | 7.1 | 11 | 11 | 0 | 49 | 26 | 26 | 19 | 0.3 | 0 | 0 |
+| machine 25 | 34 | 15 | 7.2 | 37 | 0 | 7.7 | 66 | 66 | 25 | 0.6 | 0 | 0 |
+
+The requests to the store, copies included: 78044 for each second of load.
+
+| Role | Request | A second | Mean ms | MB/s | Failed a second |
+|---|---|---|---|---|---|
+| analysts | get lake/checkpoints | 12 | 158 | 18 | 4.6 |
+| analysts | get lake/labels | 3333 | 60 | 1.2 | 0 |
+| analysts | get lake/permits | 5115 | 39 | 0.1 | 1400 |
+| analysts | get lake/relays | 1175 | 44 | 1.0 | 137 |
+| analysts | get lake/rosters | 2792 | 49 | 2.8 | 0 |
+| analysts | get tables/checkpoints | 449 | 56 | 59 | 30 |
+| analysts | get tables/end | 654 | 43 | 0 | 0 |
+| analysts | get tables/ends | 1823 | 38 | 0 | 0 |
+| analysts | get tables/floor | 1011 | 43 | 0 | 0 |
+| analysts | get tables/hint | 691 | 54 | 61 | 0 |
+| analysts | get tables/hint2 | 28 | 95 | 2.4 | 0 |
+| analysts | get tables/log | 10281 | 56 | 72 | 0 |
+| relays | get lake/checkpoints | 1.6 | 167 | 4.1 | 0.8 |
+| relays | get lake/end, for readers | 372 | 36 | 0 | 18 |
+| relays | get lake/ends, for readers | 354 | 36 | 0 | 0 |
+| relays | get lake/floor, for readers | 348 | 37 | 0 | 0 |
+| relays | get lake/log, for readers | 386 | 37 | 0 | 0 |
+| relays | get tables/checkpoints, for readers | 274 | 42 | 6.9 | 0.9 |
+| relays | get tables/end | 953 | 41 | 0 | 0 |
+| relays | get tables/end, for readers | 2593 | 39 | 0.1 | 0 |
+| relays | get tables/ends | 1393 | 40 | 0 | 0 |
+| relays | get tables/ends, for readers | 3347 | 38 | 0 | 0 |
+| relays | get tables/floor | 1395 | 39 | 0 | 0 |
+| relays | get tables/floor, for readers | 2708 | 38 | 0 | 0 |
+| relays | get tables/hint | 361 | 41 | 0 | 0 |
+| relays | get tables/hint, for readers | 340 | 38 | 0 | 0 |
+| relays | get tables/inbox | 168 | 38 | 0 | 0 |
+| relays | get tables/log | 8999 | 40 | 13 | 0 |
+| relays | get tables/log, for readers | 9271 | 40 | 15 | 0.8 |
+| relays | get tables/packs, for readers | 3.4 | 55 | 1.4 | 0.3 |
+| relays | put tables/checkpoints | 55 | 63 | 1.7 | 0 |
+| relays | put tables/ends | 861 | 64 | 0.1 | 0 |
+| relays | put tables/log | 3519 | 69 | 192 | 0 |
+| relays | put tables/packs | 82 | 123 | 40 | 0 |
+| relays | voucher tables/end | 323 | 40 | 0 | 0 |
+| relays | voucher tables/end, for readers | 364 | 40 | 0 | 0 |
+| relays | voucher tables/permits | 472 | 67 | 0 | 0 |
+| subscribers | get tables/data | 1.2 | 320 | 3.6 | 0 |
+| upkeep | get lake/checkpoints | 0.6 | 192 | 1.5 | 0.3 |
+| upkeep | get tables/end | 288 | 38 | 0 | 0 |
+| upkeep | get tables/ends | 638 | 36 | 0 | 0 |
+| upkeep | get tables/floor | 369 | 36 | 0 | 0 |
+| upkeep | get tables/log | 2557 | 51 | 37 | 1.6 |
+| upkeep | get tables/packs | 301 | 253 | 16 | 0.7 |
+| upkeep | put tables/data | 8.4 | 259 | 18 | 0 |
+| writers | get lake/labels | 530 | 46 | 0 | 0 |
+| writers | get lake/permits | 3062 | 37 | 0 | 833 |
+| writers | get lake/relays | 508 | 44 | 0.5 | 45 |
+| writers | get lake/rosters | 1467 | 44 | 1.4 | 0 |
+| writers | get tables/hint | 47 | 46 | 3.9 | 0 |
+| writers | get tables/log | 560 | 46 | 4.7 | 0 |
+| writers | put tables/data | 4.0 | 326 | 38 | 0 |
+
+## `cdc2a825`, with the new starts: `fleet duration_s=30 history.commits=50000 streams.writers=15000 streams.rate=10000 analysts.people=30000 analysts.rate=12000 drain_s=5 streams.multi_table_share=0 subscribers.on_hottest=0 analysts.people=0 analysts.rate=0 commit.relays=12 commit.relay_machines=12 store.machines=48`; machines: 92
+
+The course of the run. Rates are for a second, and waits in ms.
+
+| From, s | Commits due | Saved | p50 | p99 | Reads due | Answered | p50 | p99 |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 10027 | 9445 | 206 | 1458 | 1.0 | 1.0 | 268 | 293 |
+| 3 | 10036 | 10001 | 177 | 636 | 1.0 | 0.7 | 378 | 812 |
+| 6 | 9973 | 9981 | 160 | 502 | 0.7 | 0.7 | 213 | 397 |
+| 9 | 10039 | 9959 | 163 | 569 | 1.0 | 1.3 | 279 | 324 |
+| 12 | 9329 | 9592 | 160 | 613 | 0 | 0 |  |  |
+| 15 | 10647 | 10349 | 197 | 1099 | 1.3 | 0.7 | 340 | 538 |
+| 18 | 9997 | 9183 | 202 | 2240 | 0.7 | 1.0 | 437 | 520 |
+| 21 | 9960 | 10242 | 211 | 1834 | 0.7 | 1.0 | 813 | 1586 |
+| 24 | 10011 | 10006 | 230 | 1947 | 1.0 | 0.7 | 273 | 1977 |
+| 27 | 10016 | 10353 | 190 | 1830 | 1.0 | 1.0 | 370 | 535 |
+| 30 | 0 | 923 |  |  | 0 | 0.3 |  |  |
+
+When machines had saved all the commits of a phase, in seconds.
+
+| Phase | The last was due | Half | 90% | The last | Which machine |
+|---|---|---|---|---|---|
+| The start | 5 | 5.46 | 5.68 | 5.74 | 16 |
+| The rest | 30 | 30.33 | 30.47 | 30.67 | 25 |
+
+The phases of the calls that ended, in ms.
+
+| Call and phase | p50 | p90 | p99 | % of all | % of the slowest 1% |
+|---|---|---|---|---|---|
+| **First commit to a table:** 219405, and 0 never ended | 187 | 555 | 1825 | | |
+| behind its caller's last | 0 | 0 | 379 | 3.2 | 3.4 |
+| behind its process | 1.1 | 2.3 | 15 | 0.6 | 0.1 |
+| open | 75 | 261 | 1097 | 46 | 59 |
+| upload | 0 | 0 | 0 | 0.1 | 0.1 |
+| commit or plan | 102 | 264 | 894 | 50 | 38 |
+| computing, within those | 1.1 | 2.1 | 6.0 | 0.5 | 0.1 |
+| **First read:** 25, and 0 never ended | 340 | 813 | 1977 | | |
+| behind its process | 96 | 133 | 272 | 22 | 4.3 |
+| open | 175 | 632 | 1875 | 65 | 95 |
+| commit or plan | 42 | 155 | 331 | 13 | 0.9 |
+| computing, within those | 5.9 | 28 | 51 | 2.3 | 0.3 |
+| **Warm commit, hottest table:** 51184, and 0 never ended | 171 | 307 | 643 | | |
+| behind its caller's last | 0 | 0 | 314 | 4.2 | 63 |
+| behind its process | 1.1 | 2.5 | 17 | 0.9 | 0.4 |
+| upload | 0 | 0 | 0 | 0.2 | 1.4 |
+| commit or plan | 168 | 292 | 494 | 95 | 35 |
+| computing, within those | 0.7 | 1.2 | 4.1 | 0.4 | 0.1 |
+| **Warm commit, other tables:** 29516, and 0 never ended | 245 | 920 | 1499 | | |
+| behind its caller's last | 0 | 0 | 492 | 3.3 | 20 |
+| behind its process | 1.1 | 2.4 | 15 | 0.4 | 0.1 |
+| upload | 0 | 0 | 0 | 0.1 | 0.3 |
+| commit or plan | 237 | 880 | 1425 | 96 | 79 |
+| computing, within those | 0.7 | 1.5 | 4.7 | 0.2 | 0.1 |
+
+Which commits were the slowest.
+
+| Commits | % of all | % of the slowest 1% |
+|---|---|---|
+| First commit to a table | 73 | 96 |
+| Warm commit, hottest table | 17 | 0.4 |
+| Warm commit, other tables | 9.8 | 3.3 |
+| To the hottest table | 25 | 1.1 |
+| Due in the start | 16 | 0 |
+| Due in second 20 | 3.4 | 23 |
+| Due in second 19 | 3.3 | 22 |
+| Due in second 26 | 3.3 | 17 |
+| From machine 25 | 3.1 | 5.3 |
+| From machine 22 | 3.1 | 4.0 |
+| From machine 35 | 3.1 | 3.8 |
+
+The processes until 30 s, in cores.
+
+| Role | Processes | Computing | In the kernel | Waiting for a core | The busiest process | MB/s to disk | µs for a commit |
+|---|---|---|---|---|---|---|---|
+| observer | 1 | 0 | 0 | 0 | 0 | 0 | 4.3 |
+| relays | 12 | 12 | 6.0 | 8.2 | 2.4 | 0 | 1871 |
+| store | 48 | 20 | 18 | 43 | 0.9 | 1553 | 3780 |
+| subscribers | 128 | 0.7 | 0.3 | 0.8 | 0.3 | 0.1 | 101 |
+| upkeep | 8 | 3.6 | 1.0 | 5.5 | 1.3 | 0 | 467 |
+| writers | 128 | 21 | 6.0 | 5.3 | 0.3 | 1.9 | 2734 |
+
+The machines until 30 s: each kind, with its least idle and those that took in and sent the most. The first six columns are % of the cores.
+
+| Machines of | Computing | In the kernel | Other programs | Taken by the host | Idle, for the disk | Idle | MB/s in | Out | Packets a ms | % sent again | MB/s to disk | % disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| **relays:** the mean of 12 | 13 | 6.2 | 16 | 10 | 0 | 55 | 28 | 45 | 45 | 0 | 5.6 | 0.5 |
+| machine 0 | 20 | 9.8 | 17 | 24 | 0 | 29 | 62 | 91 | 67 | 0.2 | 7.5 | 0.8 |
+| machine 1 | 19 | 8.4 | 21 | 7.1 | 0 | 44 | 83 | 131 | 73 | 0.1 | 7.5 | 0.6 |
+| **store:** the mean of 48 | 10 | 9.2 | 25 | 9.9 | 1.9 | 44 | 45 | 45 | 30 | 0 | 36 | 18 |
+| machine 81 | 8.0 | 9.1 | 15 | 45 | 2.1 | 20 | 39 | 39 | 23 | 0 | 32 | 33 |
+| machine 68 | 10 | 10 | 27 | 9.2 | 1.9 | 42 | 57 | 57 | 31 | 0 | 38 | 19 |
+| **writers:** the mean of 32 | 13 | 3.8 | 9.2 | 11 | 0 | 63 | 8.0 | 17 | 12 | 0.1 | 6.4 | 0.6 |
+| machine 40 | 11 | 6.0 | 6.7 | 49 | 0 | 27 | 0.9 | 13 | 10 | 0.1 | 7.5 | 1.1 |
+| machine 29 | 27 | 6.7 | 13 | 1.4 | 0 | 52 | 72 | 72 | 25 | 0.1 | 7.5 | 0.5 |
+
+The requests to the store, copies included: 53700 for each second of load.
+
+| Role | Request | A second | Mean ms | MB/s | Failed a second |
+|---|---|---|---|---|---|
+| relays | get lake/checkpoints | 1.6 | 241 | 4.1 | 0.8 |
+| relays | get lake/log | 140 | 31 | 0.1 | 0 |
+| relays | get tables/end | 1859 | 33 | 0.1 | 0 |
+| relays | get tables/end, for readers | 1395 | 31 | 0.1 | 0 |
+| relays | get tables/ends | 2541 | 33 | 0 | 0 |
+| relays | get tables/ends, for readers | 1427 | 31 | 0 | 0 |
+| relays | get tables/floor | 2546 | 32 | 0 | 0 |
+| relays | get tables/floor, for readers | 1366 | 31 | 0 | 0 |
+| relays | get tables/hint | 750 | 34 | 0 | 0 |
+| relays | get tables/inbox | 292 | 33 | 0 | 0 |
+| relays | get tables/log | 16540 | 33 | 22 | 0 |
+| relays | get tables/log, for readers | 1536 | 31 | 0.1 | 0 |
+| relays | get tables/packs, for readers | 6.9 | 106 | 2.4 | 2.2 |
+| relays | put tables/checkpoints | 104 | 60 | 3.7 | 0 |
+| relays | put tables/end | 151 | 56 | 0 | 0 |
+| relays | put tables/ends | 1436 | 57 | 0.1 | 0 |
+| relays | put tables/hint | 138 | 57 | 1.1 | 0 |
+| relays | put tables/log | 5505 | 62 | 323 | 0 |
+| relays | put tables/packs | 312 | 89 | 157 | 0 |
+| relays | voucher tables/end | 716 | 34 | 0 | 0 |
+| relays | voucher tables/permits | 752 | 58 | 0 | 0 |
+| subscribers | get lake/rosters | 108 | 39 | 0.1 | 0 |
+| subscribers | get tables/data | 3.6 | 140 | 11 | 0 |
+| subscribers | get tables/log | 33 | 51 | 2.5 | 0.1 |
+| subscribers | get tables/packs | 45 | 66 | 20 | 0.9 |
+| upkeep | get lake/checkpoints | 0.6 | 279 | 1.5 | 0.3 |
+| upkeep | get tables/checkpoints | 86 | 35 | 2.4 | 0.5 |
+| upkeep | get tables/data | 4.4 | 108 | 9.0 | 0.1 |
+| upkeep | get tables/end | 434 | 33 | 0 | 0 |
+| upkeep | get tables/ends | 1032 | 33 | 0 | 0 |
+| upkeep | get tables/floor | 548 | 32 | 0 | 0 |
+| upkeep | get tables/hint | 178 | 34 | 0.1 | 0 |
+| upkeep | get tables/log | 5093 | 43 | 89 | 4.7 |
+| upkeep | get tables/packs | 1795 | 59 | 94 | 7.9 |
+| upkeep | put tables/data | 22 | 144 | 69 | 0 |
+| writers | get lake/labels | 1044 | 40 | 0 | 0 |
+| writers | get lake/permits | 245 | 33 | 0 | 0 |
+| writers | get lake/relays | 1034 | 39 | 1.0 | 49 |
+| writers | get lake/rosters | 1891 | 40 | 1.9 | 0 |
+| writers | put tables/data | 9.3 | 272 | 89 | 0 |
