@@ -6,14 +6,14 @@
 use std::time::Duration;
 
 use ledgerline::{Definition, RIPE_AGE, Time};
-use ledgerline_format::State;
+use ledgerline_format::{Mark, State};
 use ledgerline_log::Head;
 
 pub const SHORTEST_PAUSE: Duration = Duration::from_secs(5);
 /// Between the resolves of a table whose backlog is heavy.
 pub const PRESSED_PAUSE: Duration = Duration::from_secs(1);
 /// Every reader plans each small file, so no more than these should gather between two merges.
-const GATHERED_FILES: usize = 1024;
+const GATHERED_FILES: u32 = 1024;
 const IDLE_PAUSE: Duration = Duration::from_mins(5);
 const LONGEST_PAUSE: Duration = Duration::from_mins(30);
 /// Committers checkpoint by themselves every 32 positions, unless they stop before they can.
@@ -114,26 +114,28 @@ impl Pace {
     }
 }
 
-/// How many of a table's commits are younger than [`RIPE_AGE`], as far as its head tells.
-fn recent_commits(head: &Head, now: Time) -> u32 {
+/// The first commit that a head tells of, in the span before a time.
+fn first_within(head: &Head, span: Duration, end: Time) -> Option<Mark> {
     let marks = head.state.checkpoints.iter().map(|checkpoint| checkpoint.mark);
     let marks = marks.chain(head.tail.commits().iter().map(|commit| commit.mark));
-    let first = marks.filter(|mark| now.since(mark.time) < RIPE_AGE).map(|mark| mark.version).min();
+    marks.filter(|mark| end.since(mark.time) < span).min_by_key(|mark| mark.version)
+}
+
+/// How many of a table's commits are younger than [`RIPE_AGE`], as far as its head tells.
+fn recent_commits(head: &Head, now: Time) -> u32 {
+    let first = first_within(head, RIPE_AGE, now).map(|mark| mark.version);
     let count = first.map_or(0, |first| head.state.table.mark.version.saturating_sub(first) + 1);
     count.try_into().unwrap_or(u32::MAX)
 }
 
-/// How long a table takes to gain [`GATHERED_FILES`], if that is under the shortest usual pause.
+/// How long a table takes to gain [`GATHERED_FILES`], at a file for each commit, if that is under the
+/// shortest usual pause. The head may be as old as the last merge was long.
 pub fn time_to_gather(head: &Head, now: Time) -> Option<Duration> {
-    let commits = head.tail.commits().iter().rev();
-    let recent = commits.take_while(|commit| now.since(commit.mark.time) < SHORTEST_PAUSE);
-    let (mut files, mut span) = (0, PRESSED_PAUSE);
-    for commit in recent {
-        // A commit of many files is no sign that more will follow.
-        files += commit.change.add.len().min(16);
-        span = span.max(now.since(commit.mark.time));
-    }
-    let time = (span * GATHERED_FILES as u32).checked_div(files as u32)?;
+    let last = Some(head.state.table.mark).filter(|last| now.since(last.time) < RIPE_AGE)?;
+    let first = first_within(head, SHORTEST_PAUSE * 2, last.time)?;
+    let commits = u32::try_from(last.version.saturating_sub(first.version)).ok()?;
+    let span = last.time.since(first.time).max(PRESSED_PAUSE);
+    let time = (span * GATHERED_FILES).checked_div(commits)?;
     (time < SHORTEST_PAUSE).then(|| time.max(PRESSED_PAUSE))
 }
 
