@@ -131,3 +131,38 @@ fn lake_position(record: &Record) -> Position {
         _ => 0,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use ledgerline_format::{ClientId, Part, RequestId, TableId};
+
+    use super::*;
+
+    /// A committer whose clock is fast may date the write that passes a part after the whole cut.
+    #[test]
+    fn a_cut_goes_on_to_the_place_of_a_committed_part_and_no_further() {
+        let id = |client| RequestId { stamp: Time(0), client: ClientId(client), sequence: 0 };
+        let segment = |position, time, part| {
+            let (id, action) = (id(position), Action::Change(Arc::default()));
+            let records = vec![Record::Accepted { id, action, part, time: None }];
+            Segment { position, time: Time(time), open: 1, records, ..Segment::default() }
+        };
+        let part = Part { open_in: Some(TableId(1)), ..Part::default() };
+        let log = [segment(1, 5, Some(part)), segment(2, 20, None), segment(3, 30, None)];
+        for place in 1..=3 {
+            let places = [(TableId(1), place)].into();
+            let ruling = Ruling::Commit { time: Time(40), naming: None, places };
+            let verdict =
+                Verdict { txn: TxnId { request: id(1), attempt: 0 }, position: 1, ruling };
+            let mut lake = State::default();
+            lake.position = 1;
+            lake.record(&Record::Verdict(verdict, Arc::default()), &mut Vec::new());
+            let cut = Cut { lake, trimmed: 0, time: Time(10), newest: Time(10), is_raised: false };
+            let mut search = cut.search_after(&State::default());
+            assert!(log.iter().all(|segment| search.consider(segment)));
+            assert_eq!(search.end, Some(place));
+        }
+    }
+}
