@@ -24,6 +24,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [open-parts.md](open-parts.md): how writes take their versions ahead of undecided transactions, and what that costs transactions and readers.
 - [closing-parts.md](closing-parts.md): the same by default, with parts that are closed by a message, so that a verdict implies a final place.
 - [staged-rows.md](staged-rows.md): a transaction's rows go straight to its tables' relays, and its coordinator gets only their names.
+- [segments-in-flight.md](segments-in-flight.md): a search of a design that is not built, and two rules that it lacked.
 - [overload.md](overload.md): why 5,000 writers collapsed the lake, and the twelve changes against it.
 - [bounded-memory.md](bounded-memory.md): why servers' memory grew, and thirty minutes in which it did not.
 - [one-rule-for-overload.md](one-rule-for-overload.md): a budget of bytes that only an overloaded relay has, and why two designs before it were taken back.

@@ -62,6 +62,28 @@ With few transactions, a write waits about as long for a closing as it did for t
 
 The rows of `fleet` are `writers=3000 rate=10000 tables=10000 zipf=1.269 multi=0.1 most_tables=8 relays=12 seconds=9`. Parts that were open until a time gave 90 / 185 and 288 / 388 there, so **this gains about three fifths of what they did,** and misses the 190 ms that `fleet` allows.
 
+## Real processes
+
+One build with open parts and [staged rows](staged-rows.md) turned off, and one with both on, ran alternately three times on 32 cores, with 20,000 commits of history. `fleet-tenth` ran for 15 s over 5,000 tables, and the others for 8 s.
+The host held back some cores in the first two pairs. Each cell has the three runs' p99 in ms, and every commit was saved.
+
+| | Off | On | Limit |
+|---|---|---|--:|
+| `fleet-tenth`: warm appends | 343, 251, 243 | 264, 225, 180 | 200 |
+| Their medians | 154, 124, 121 | 96, 97, 85 | |
+| All appends | 383, 320, 282 | 356, 298, 260 | 240 |
+| Transactions | 581, 494, 428 | 665, 567, 501 | 450 |
+| Dollars a million | 14.20, 14.70, 14.80 | 15.10, 15.50, 15.90 | 16 |
+| `transactions` | 1,592, 641, 546 | 1,119, 638, 600 | 500 |
+| `transactions-pair` | 439, 322, 447 | 413, 402, 510 | 500 |
+
+So warm appends gain about a fifth, and transactions lose about 75 ms, which takes `fleet-tenth`'s past their limit in every run. The last two workloads have no lone write, and open nothing.
+
+## The checks
+
+The model has nine searches with open parts, and breaks a promise without each of ten rules. The simulation ran 950 seeds that aim at them, and catches each of eight mutants, whose switches were all in one build.
+The black-box check's `check-openings` passed once, with default settings and writes that passed parts. It no longer lets a read-only reader be refused the latest version. None of these found a fault.
+
 ## How it meets the rest
 
 | | |
@@ -73,13 +95,20 @@ The rows of `fleet` are `writers=3000 rate=10000 tables=10000 zipf=1.269 multi=0
 | Vacuum, erasure, pins | Bookkeeping takes effect at once and closes nothing, as before. A fence has a dead transaction aborted. All that passed has landed before the verdict, so a retention may run from that |
 | Subscribers | They take commits from heads, and so in version order. A head from before the place stops short of the part |
 | Drop, undrop | Neither is open nor passes |
-| Backup | A cut goes on to the place that the verdict names, which never lies past the cut's lake position: `no_round_leaves_a_committed_part_open` |
+| Backup | A cut goes on to the place that the verdict names, which never lies past the cut's lake position: `a_cut_goes_on_to_the_place_of_a_committed_part_and_no_further` |
 | Repair | A verdict may name a position that was lost, so a shortened log gets a segment that closes its parts: `a_repair_places_a_part_whose_verdict_names_a_lost_position` |
 | Adopted files | An import is a change like any other. Nothing else touches them |
 | The catalog, the connectors | They commit and read through the same writer and heads. No test of theirs aims at open parts |
 | Read-only callers | They never wait or write: `by_default_a_reader_that_may_not_write_reads_what_a_dead_coordinator_committed`. The simulation's auditor no longer has a writer go before it |
 | No relay | Only a relay offers to open a part. Any committer closes one, by any route: `another_committer_gives_a_ticket_only_by_closing_the_part` |
 | Older logs and builds | Timed parts are still replayed, and `upgrade` closes one that was left open. A log takes the feature `passing-writes` with its first open part. If an older build drops a verdict's places, readers wait for the note, and are never misled |
+
+## What is left
+
+- No limit above is met in every run. Appends need [several segments in flight](segments-in-flight.md), and transactions the design below.
+- Under eight transactions at once, a slow table still holds up the lone writes of the others. So does any part that has read its table, and every part in a lake with no relay.
+- A committer aborts an open part after the same time as any other, though it holds up no lone write.
+- Open parts have not been timed through Python, SQL or Java, and no golden lake has one of the new kind.
 
 ## Not built: the lake log orders everything
 

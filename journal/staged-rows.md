@@ -27,6 +27,9 @@ These are from `scenarios/staging.rs`, in simulated time, with four relays and t
 | The longest transaction when a relay is killed, on eight seeds, in ms | 281 to 479 | 281 to 572 |
 | The same when it freezes | 383 to 1,141 | 506 to 1,039 |
 
+With real processes on one machine, whose two relays have no link to fill, [`transactions` and `transactions-pair`](closing-parts.md#real-processes) showed no gain, and their writers took up to a seventh more processor time.
+The gain on separate machines has not been measured, and the black-box check has not been run with staging.
+
 ## How it meets the rest
 
 A part is whole again before any committer looks at it, so its record, its files' places and all that reads or cleans them are as before. Staging takes the right to write that table. With no relay or one, nothing is staged.

@@ -180,6 +180,28 @@ pub const CASES: &[Case] = &[
         branches: &["a write is refused"],
     },
     Case {
+        name: "transactions/open-rivals",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            jobs: &[ONE_PART, ONE_PART, APPEND],
+            holders: &[0, 0],
+            mishaps: 0,
+            ..ONE_OPEN
+        }),
+        branches: &[PASSES],
+    },
+    Case {
+        name: "transactions/open-cycle",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            jobs: &[APPEND_TO_BOTH, APPEND_TO_BOTH, APPEND],
+            mishaps: 0,
+            has_reader: false,
+            ..OPEN
+        }),
+        branches: &[PASSES, "a cycle is broken"],
+    },
+    Case {
         name: "transactions/open-forgetting",
         is_short: false,
         setup: Setup::Transactions(Cast {
