@@ -6,6 +6,7 @@
 
 mod cases;
 mod cleanup;
+mod flights;
 mod keys;
 mod ledger;
 mod log;
