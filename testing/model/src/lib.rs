@@ -6,7 +6,6 @@
 
 mod cases;
 mod cleanup;
-mod flights;
 mod keys;
 mod ledger;
 mod log;

@@ -260,16 +260,6 @@ rules! {
         /// A verdict names a place in each table, so that no reader needs another segment.
         VerdictNamesPlaces,
     }
-    Flights {
-        /// A segment is answered only once all that its committer sent before it have won.
-        AnswerFlightsInOrder,
-        /// A floor read confirms nothing unless the floor lies under all that is unconfirmed.
-        FloorBelowAllUnconfirmed,
-        /// Cleanup leaves the position after a holder's last live segment, whatever lies there.
-        KeepFirstTaken,
-        /// A receipt also covers the void segments before its first.
-        ReceiptCoversVoids,
-    }
     P3 {
         /// A late write checks each stretch that it missed.
         CheckEveryStretch,

@@ -1,7 +1,6 @@
 //! The searches: who takes part in each, and which rare branches it must reach.
 
 mod cleanup;
-mod flights;
 mod keys;
 mod log;
 mod merges;
@@ -12,7 +11,6 @@ mod requests;
 mod transactions;
 
 use crate::cleanup::{Cleanup, Job};
-use crate::flights::Flights;
 use crate::keys::Keys;
 use crate::log::{Log, Size};
 use crate::merges::Merges;
@@ -37,7 +35,6 @@ pub struct Case {
 
 enum Setup {
     Log(Size),
-    Flights(crate::flights::Size),
     Cleanup { first: &'static [Job], racing: &'static [Job] },
     Keys { commits: u64 },
     Merges { rivals: &'static [Work], late: &'static [Work] },
@@ -53,7 +50,6 @@ impl Case {
     pub fn all() -> impl Iterator<Item = &'static Self> {
         [
             log::CASES,
-            flights::CASES,
             receipts::CASES,
             requests::CASES,
             transactions::CASES,
@@ -77,7 +73,6 @@ impl Case {
         let order = if without.is_some() { Order::BreadthFirst } else { Order::DepthFirst };
         match self.setup {
             Setup::Log(size) => search(Log { size, rules }, self.branches, order),
-            Setup::Flights(size) => search(Flights { size, rules }, self.branches, order),
             Setup::Cleanup { first, racing } => {
                 search(Cleanup::new(first, racing, rules), self.branches, order)
             }

@@ -65,9 +65,6 @@ impl Rule {
             }
             Self::DateFromClosing => ("transactions/open-pair", AllOrNone),
             Self::PlaceFromTicketsPosition => ("transactions/open-pair", Exact),
-            Self::AnswerFlightsInOrder | Self::KeepFirstTaken => ("flights/trimming", Saved),
-            Self::FloorBelowAllUnconfirmed => ("flights/trimming", Saved),
-            Self::ReceiptCoversVoids => ("flights/losses", Fresh),
             Self::BreakCycles => ("transactions/cycle", Progress),
             Self::AllPartsSaved
             | Self::VerdictsInOrder
