@@ -16,9 +16,9 @@ def gateway(upstream, hook):
     """Gives the URL of a proxy for the URL `upstream`.
 
     `hook(method, path, forward)` returns each reply as (status, headers, body), or `None` to hang
-    up. `forward()` gives the reply of upstream.
+    up. `forward()` gives the reply of upstream, and `forward(url)` that of another server.
+    `forward.headers` are the request's.
     """
-    address = urllib.parse.urlparse(upstream).netloc
 
     class Handler(http.server.BaseHTTPRequestHandler):
         protocol_version, disable_nagle_algorithm = "HTTP/1.1", True
@@ -29,12 +29,14 @@ def gateway(upstream, hook):
         def answer(self):
             body = self.rfile.read(int(self.headers.get("content-length") or 0))
 
-            def forward():
+            def forward(url=upstream):
+                address = urllib.parse.urlparse(url).netloc
                 with contextlib.closing(http.client.HTTPConnection(address, timeout=60)) as link:
                     link.request(self.command, self.path, body, dict(self.headers))
                     reply = link.getresponse()
                     return reply.status, reply.getheaders(), reply.read()
 
+            forward.headers = self.headers
             if reply := hook(self.command, urllib.parse.unquote(self.path), forward):
                 self.send(*reply)
             else:

@@ -116,6 +116,15 @@ async fn check_vouchers(uri: &str, forger: Arc<dyn Bucket>) {
     if uri.starts_with("s3") {
         let another = Errand { purpose: "b2".into(), ..get.clone() };
         assert_eq!(judge(&another, signer.sign(&get).await).await, Redemption::Refused);
+        let voucher = signer.sign(&get).await.unwrap();
+        for altered in [
+            voucher.replace("Signature=", "Signature=0%2CSignedHeaders%3Dhost%2CSignature%3D"),
+            format!("{voucher}&x-amz-security-token=a%0Ab"),
+            format!("{voucher}&x-amz-copy-source=a"),
+            format!("{voucher}&SignedHeaders=host"),
+        ] {
+            assert_eq!(judge(&get, Some(altered)).await, Redemption::Foreign);
+        }
     }
     let door = signer.get("door", None).await.unwrap();
     assert_eq!(judge(&get, signer.sign(&get).await).await, Redemption::Granted(door));

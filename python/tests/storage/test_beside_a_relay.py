@@ -124,7 +124,7 @@ def test_a_relay_takes_no_voucher_if_its_store_checks_no_signature(uri, proxy, m
     """The gateway stands for one that signs every request anew, with the relay's rights."""
 
     def accept_any_voucher(method, path, forward):
-        if "X-Amz-Signature" not in path:
+        if "ledgerline-voucher" not in forward.headers:
             return forward()
         headers = [("x-amz-request-id", "1"), ("last-modified", "Fri, 01 Jan 2027 00:00:00 GMT")]
         return 200, headers, b"x" * (method == "GET")

@@ -23,11 +23,12 @@ use super::network::Network;
 use super::pool::Pool;
 use super::s3::S3;
 use super::settings::{Key, check_followed, invalid, parse, settings};
+use super::signatures::Provider;
 use super::transport::Connector;
-use super::vouchers::{Notary, Provider};
+use super::vouchers::Notary;
 use super::{Client, Store, azure_cli, credentials, google};
 use crate::Surroundings;
-use crate::open::{not_a_lake, refuse_credentials};
+use crate::open::{not_a_lake, refuse_credentials, switch};
 
 /// As good as none. A request is given up for its silence, and never for its length.
 const TIMEOUT: &str = "365days";
@@ -152,6 +153,7 @@ impl Recipe {
 
     fn client(self: &Arc<Self>, region: &str, place: usize) -> Result<Client> {
         let (builder, bucket) = self.builder(region, self.endpoints.get(place))?;
+        let payer = builder.get_config_value(&S3Key::RequestPayer);
         let store = builder.build().map_err(invalid)?;
         // The client for the bucket itself is made last, after those for credentials.
         let is_plain = self.settings.iter().all(|(key, _)| leaves_requests_plain(key));
@@ -160,7 +162,9 @@ impl Recipe {
         // A directory bucket takes only the keys of a session.
         let can_vouch = signs && !is_on(&self.settings, S3Key::S3Express);
         let notary = http.clone().filter(|_| can_vouch);
-        let notary = notary.map(|http| Notary::new(Provider::S3(store.clone()), http));
+        let requester_pays = payer.is_some_and(|it| switch(&it) != Some(false));
+        let provider = Provider::S3 { store: store.clone(), region: region.into(), requester_pays };
+        let notary = notary.map(|http| Notary::new(provider, http));
         let s3 = http.filter(|_| is_plain).zip(bucket).map(|(http, bucket)| {
             S3::new(http, &bucket, region.to_owned(), signs.then(|| store.credentials().clone()))
         });

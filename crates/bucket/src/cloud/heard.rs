@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
 use async_trait::async_trait;
+use http::HeaderValue;
 use ledgerline_format::Time;
 use object_store::ClientOptions;
 use object_store::client::{
@@ -12,9 +13,10 @@ use object_store::client::{
 use parking_lot::Mutex;
 
 use super::credentials::Renewed;
+use super::signatures::PURPOSE;
 
-/// How the stores call themselves in which a bucket's name is the same for everyone.
-const WITHOUT_TENANTS: [&str; 3] = ["AmazonS3", "MinIO", "ledgerline-store"];
+/// How the test store begins the header `Server`. The rest tells one cluster from another.
+const TEST_STORE: &[u8] = b"ledgerline-store/";
 
 /// What replies have told of the store. Clones share it.
 #[derive(Clone, Debug, Default)]
@@ -24,7 +26,7 @@ pub struct Heard(Arc<Mutex<Told>>, Arc<OnceLock<String>>, Arc<OnceLock<Arc<Renew
 struct Told {
     date: Option<Time>,
     is_minio: bool,
-    has_global_names: bool,
+    store: Option<HeaderValue>,
 }
 
 impl Heard {
@@ -43,9 +45,9 @@ impl Heard {
         self.1.get().map(String::as_str)
     }
 
-    /// Whether the last reply came from a store that is known to have no tenants.
-    pub fn has_global_names(&self) -> bool {
-        self.0.lock().has_global_names
+    /// The header `Server`, if that has named one store, in which a bucket is the same for every key.
+    pub fn store(&self) -> Option<HeaderValue> {
+        self.0.lock().store.clone()
     }
 
     /// Whether any reply came from MinIO.
@@ -67,6 +69,10 @@ impl<T: HttpConnector> HttpConnector for Listening<T> {
 #[async_trait]
 impl HttpService for Listening<HttpClient> {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        // A voucher's reply tells of its signer's keys, region and store.
+        if request.headers().contains_key(PURPOSE) {
+            return self.0.execute(request).await;
+        }
         let response = self.0.execute(request).await;
         if let Some(region) = response.as_ref().err().and_then(super::triage::region_of_refusal) {
             self.1.1.get_or_init(|| region.to_owned());
@@ -82,20 +88,19 @@ impl HttpService for Listening<HttpClient> {
             let date = headers.get(http::header::DATE).and_then(parse);
             let is_minio = super::minio::has_sent(headers);
             let server = headers.get(http::header::SERVER);
-            let has_global_names =
-                server.is_some_and(|it| WITHOUT_TENANTS.iter().any(|name| it == name));
+            let store = server.filter(|it| it.as_bytes().starts_with(TEST_STORE));
             let mut told = self.1.0.lock();
-            *told = Told {
-                date: date.or(told.date),
-                is_minio: is_minio || told.is_minio,
-                has_global_names,
-            };
+            (told.date, told.is_minio) = (date.or(told.date), is_minio || told.is_minio);
+            if store.is_some() && store != told.store.as_ref() {
+                // A copy, which holds on to no buffer of the connection.
+                told.store = store.and_then(|it| HeaderValue::from_bytes(it.as_bytes()).ok());
+            }
         }
         response
     }
 }
 
-fn parse(header: &http::HeaderValue) -> Option<Time> {
+fn parse(header: &HeaderValue) -> Option<Time> {
     let date = httpdate::parse_http_date(header.to_str().ok()?).ok()?;
     Some(Time(0) + date.duration_since(SystemTime::UNIX_EPOCH).ok()?)
 }

@@ -23,6 +23,7 @@ mod proof;
 mod raw_keys;
 mod s3;
 mod settings;
+mod signatures;
 mod transport;
 mod triage;
 mod vouchers;
@@ -183,7 +184,7 @@ impl Bucket for Cloud {
     }
 
     fn has_global_name(&self) -> bool {
-        self.destination.is_a_cloud || self.heard.has_global_names()
+        self.destination.is_a_cloud || self.heard.store().is_some()
     }
 
     fn lists_in_order(&self) -> bool {

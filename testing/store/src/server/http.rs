@@ -53,13 +53,17 @@ struct Site {
     node: Arc<Node>,
     s3: S3Service,
     admin: axum::Router,
+    /// The header `Server`. By it a relay knows that a voucher has reached this cluster and no other.
+    name: Option<HeaderValue>,
 }
 
 /// Returns once the node is stopping and the requests under way are answered.
 pub async fn serve(listener: TcpListener, node: Arc<Node>, buckets: Vec<String>, keys: Keys) {
+    let id = xxhash_rust::xxh3::xxh3_64(keys.admin_key.as_bytes()) as u32;
+    let name = format!("ledgerline-store/{id:x}").parse().ok();
     let (s3, admin) =
         (s3::service(node.clone(), buckets, &keys), admin::routes(node.clone(), keys.admin_key));
-    let site = Arc::new(Site { node, s3, admin });
+    let site = Arc::new(Site { node, s3, admin, name });
     let (connections, most) = (TaskTracker::new(), most_connections());
     let mut closing = site.node.stopping.child_token();
     while let Some(accepted) = site.node.stopping.run_until_cancelled(listener.accept()).await {
@@ -129,7 +133,8 @@ impl Site {
         let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
             caller.silence.cancel();
             request.extensions_mut().insert(caller.clone());
-            Box::pin(self.clone().answer(request).map_ok(dated))
+            let name = self.name.clone();
+            Box::pin(self.clone().answer(request).map_ok(|it| marked(it, name)))
         });
         let mut connection = pin!(
             http1::Builder::new()
@@ -184,16 +189,13 @@ impl Site {
 }
 
 /// Clients go by this date. hyper's own never goes back, so it outlasts a clock that was ahead.
-fn dated(mut response: Response<s3s::Body>) -> Response<s3s::Body> {
+fn marked(mut response: Response<s3s::Body>, name: Option<HeaderValue>) -> Response<s3s::Body> {
     let mut date = Vec::new();
     if Timestamp::from(SystemTime::now()).format(TimestampFormat::HttpDate, &mut date).is_ok()
         && let Ok(date) = HeaderValue::from_bytes(&date)
     {
         response.headers_mut().insert(DATE, date);
     }
-    // By this a client knows that, as on Amazon, a bucket's name is the same for every key.
-    response
-        .headers_mut()
-        .insert(hyper::header::SERVER, HeaderValue::from_static("ledgerline-store"));
+    response.headers_mut().extend(name.map(|it| (hyper::header::SERVER, it)));
     response
 }
