@@ -204,7 +204,6 @@ impl Relays {
         log: LogId,
         intent: Intent,
     ) -> Result<Outcome> {
-        let mut was_refused = false;
         if let Some(voucher) = self.sign(relay, log, Door::Permit).await {
             let (sent, show) =
                 (Instant::now(), |it| self.show(relay, log, Evidence::Voucher(it), intent));
@@ -214,20 +213,15 @@ impl Relays {
             }
             match reply {
                 Some(Reply::Foreign) => self.claims.stop_signing(),
-                Some(Reply::Unproven) => was_refused = true,
-                Some(Reply::Stranger) => {}
+                // A slow store can cause either, so the next proof is a voucher again.
+                Some(Reply::Unproven | Reply::Stranger) => {}
                 reply => return Ok(outcome(reply)),
             }
         }
         if intent == Intent::Perhaps {
             return Ok(Outcome::Needless);
         }
-        let outcome = self.put_permit(relay, log).await?;
-        // So this process has the right, and only its vouchers lack it.
-        if was_refused && matches!(outcome, Outcome::Granted) {
-            self.claims.stop_signing_to(Access::Write);
-        }
-        Ok(outcome)
+        self.put_permit(relay, log).await
     }
 
     async fn put_permit(self: &Arc<Self>, relay: &Member, log: LogId) -> Result<Outcome> {
@@ -239,8 +233,8 @@ impl Relays {
         let (key, lapses) = (challenge.permit(relay, log), &self.claims.lapses);
         let put = || self.objects.put(&key, Bytes::new(), Hedging::Prompt);
         let insists = self.claims.held.lock().insists;
-        let put = if insists { Some(put().await) } else { lapses.bound(log, put).await };
-        if put.transpose().inspect_err(|_| lapses.note(log))?.is_none() {
+        let put = if insists { Some(put().await) } else { lapses.bound((log, None), put).await };
+        if put.transpose().inspect_err(|_| lapses.note((log, None)))?.is_none() {
             return Ok(Outcome::Failed("a permit could not be written".to_owned()));
         }
         Ok(match self.show(relay, log, Evidence::Permit(challenge), Intent::Write).await {

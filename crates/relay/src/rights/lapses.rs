@@ -9,12 +9,13 @@ use ledgerline_format::{LogId, Result, layout};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
+use super::Digest;
 use crate::pings::stay_awake;
 
 /// A proof is given up once so many other requests in a row have succeeded, this far apart.
 const CONTROLS: u32 = 3;
 const BETWEEN_CONTROLS: Duration = Duration::from_secs(1);
-/// For this long no such proof is tried for that log.
+/// For this long no such proof is tried for that subject.
 const LAPSE: Duration = Duration::from_secs(30);
 
 /// The kind of request that a proof is held against.
@@ -26,12 +27,14 @@ pub(crate) enum Control {
     Segment,
 }
 
-/// When one kind of proof was last given up, for each log.
-#[derive(Debug)]
+/// A log, and for a voucher its tag: the store may fail one signer alone, and that must cost no other.
+type Subject = (LogId, Option<Digest>);
+
+/// When one kind of proof was last given up, for each subject.
 pub(crate) struct Lapses {
     objects: Objects,
     control: Control,
-    since: Mutex<BTreeMap<LogId, Instant>>,
+    since: Mutex<BTreeMap<Subject, Instant>>,
 }
 
 impl Lapses {
@@ -39,18 +42,18 @@ impl Lapses {
         Self { objects, control, since: Mutex::default() }
     }
 
-    /// The result of a proof for this log, unless it is given up.
-    pub async fn bound<T, F>(&self, log: LogId, proof: impl Fn() -> F) -> Option<Result<T>>
+    /// The result of a proof for this subject, unless it is given up.
+    pub async fn bound<T, F>(&self, subject: Subject, proof: impl Fn() -> F) -> Option<Result<T>>
     where
         F: Future<Output = Result<T>>,
     {
-        if self.since.lock().get(&log).is_some_and(|at| at.elapsed() < LAPSE) {
+        if self.since.lock().get(&subject).is_some_and(|at| at.elapsed() < LAPSE) {
             return None;
         }
         // The first try may only have been sent before the store recovered.
         let last_try = async {
-            self.outwait(log).await;
-            timeout(self.between_controls(), proof()).await.inspect_err(|_| self.note(log)).ok()
+            self.outwait(subject.0).await;
+            timeout(self.between_controls(), proof()).await.inspect_err(|_| self.note(subject)).ok()
         };
         tokio::select! {
             biased;
@@ -59,11 +62,11 @@ impl Lapses {
         }
     }
 
-    /// Gives up on this log's proofs for a while.
-    pub fn note(&self, log: LogId) {
+    /// Gives up on this subject's proofs for a while.
+    pub fn note(&self, subject: Subject) {
         let mut since = self.since.lock();
         since.retain(|_, at| at.elapsed() < LAPSE);
-        since.insert(log, Instant::now());
+        since.insert(subject, Instant::now());
     }
 
     async fn outwait(&self, log: LogId) {

@@ -87,7 +87,7 @@ impl Permits {
         }
         let _turn = self.turns.acquire().await;
         let get = || self.objects.get(&key, None, Hedging::Prompt);
-        Ok(match self.lapses.bound(log, get).await.transpose()? {
+        Ok(match self.lapses.bound((log, None), get).await.transpose()? {
             Some(Some(_)) => {
                 self.count.fetch_add(1, Relaxed);
                 self.found.lock().push(key);
@@ -108,5 +108,38 @@ impl Permits {
 impl std::fmt::Debug for Permits {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_struct("Permits").finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use bytes::Bytes;
+    use ledgerline_bucket::{Env, Memory, Policy};
+    use ledgerline_format::TableId;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_permit_is_for_one_key_one_log_and_one_minute() {
+        let objects =
+            Objects::new(Arc::new(Memory::new(Env::system())), Env::system(), Policy::default());
+        let me = Member { address: "relay".to_owned(), public_key: [0; 32] };
+        let permits = Permits::new(objects.clone(), me.clone());
+        let (caller, log) = (Some([1; 32]), LogId::from(TableId(1)));
+        let (shown, end) = (permits.challenge(caller), Instant::now() + LIFETIME);
+        let until =
+            async |caller, log, shown| permits.check(caller, log, shown).await.unwrap().ok();
+        assert_eq!(until(caller, log, shown).await, None);
+        objects.put(&shown.permit(&me, log), Bytes::new(), Hedging::Prompt).await.unwrap();
+
+        tokio::time::sleep(LIFETIME / 2).await;
+        assert_eq!(until(caller, log, shown).await, Some(end));
+        assert_eq!(until(Some([2; 32]), log, shown).await, None);
+        assert_eq!(until(caller, TableId(2).into(), shown).await, None);
+        assert_eq!(until(caller, log, Challenge { made: LIFETIME / 2, ..shown }).await, None);
+        tokio::time::sleep_until(end).await;
+        assert_eq!(until(caller, log, shown).await, None);
     }
 }

@@ -205,7 +205,8 @@ impl Shared {
         let sent = Instant::now();
         let redeem = || self.objects.redeem(&errand, &request, Hedging::Prompt);
         // The caller has the same ways on as after a refusal.
-        let redemption = self.lapses[errand.access as usize].bound(right.2, redeem).await;
+        let lapses = &self.lapses[errand.access as usize];
+        let redemption = lapses.bound((right.2, Some(right.0)), redeem).await;
         let redemption = redemption.transpose()?.unwrap_or(Redemption::Refused);
         if let Redemption::Granted(_) = redemption {
             self.good_until.lock().insert(right, sent + LIFETIME);
