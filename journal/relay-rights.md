@@ -44,7 +44,7 @@ A prototype made the requests of vouchers with the relay's own key, and enforced
 ## What the first version missed
 
 - **Tenants.** Ceph gives each tenant its own names for buckets. So a reader with an account in another tenant could have every voucher succeed, in a bucket of its own. Now the relay gets the permit back, with bytes that it chose, and compares a reader's get with its own.
-  That adds a round to a write's proof, and a get to a read's. To remember a key as native was unsound, as its holder can race the bytes into a table that it may write. Amazon, Azure, MinIO and our store have one name for all, and skip this.
+  That adds a round to a write's proof, and a get to a read's. To remember a key as native was unsound, as its holder can race the bytes into a table that it may write. Amazon, Azure and our store skip this. MinIO did too, until [a review](reviews/vouchers.md) showed that a store's make does not say which store it is.
   What remains there: whoever copied a log's bookmark or first segment in the very second that it was written keeps the right to read for as long as that object lasts.
 - **A proxy that signs anew** would make every voucher pass. So a relay first has its store refuse a wrong signature.
 - **A stall of all tables' puts sent writers to the bucket,** since their proofs were held against a put under `lake/`. That was always so, but the simulated network had no permits. A writer now leaves only if a put beside the log's segments succeeds, and a last try of its permit fails.

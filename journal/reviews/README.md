@@ -69,3 +69,4 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [Statements that come first, yields and counts](one-snapshot-and-one-place.md)
 - [Backups that guess nothing, and a repair's plan](backups-and-plans.md)
 - [Where the new rules meet](where-the-rules-meet.md)
+- [Vouchers, by a user with limited rights](vouchers.md)

@@ -46,4 +46,6 @@ Under faults, the judge of open parts still does not ask which fault explains a 
 | The store's harsh profile | It now asks for a 503 at other keys during a burst, and no longer at the burst's own. That still shows one allowance for the bucket |
 | `thin.rs`, `relayed_reads.rs`, since vouchers | A cold read's four requests and a cold append's 16 are back. The test of echoes went with them, and one mutant of vouchers replaces their two |
 | `relay/tests/rights.rs`, `http.rs`, `sessions.rs`, `outcomes.rs` | A policy is now given with `deny`, which vouchers obey too. The test of older releases' calls is gone. A table that must gain nothing may gain permits, which the simulated network used to leave out |
-| The outside case of a subscriber that may read only the roster | Its gateway found the reader's key only in `Authorization`. It must look in a presigned query too. `test_rights.py` has the case on Ceph's own policies |
+| The outside case of a subscriber that may read only the roster | Its gateway found the reader's key only in `Authorization`. Vouchers now go there, so it passes unchanged. `test_rights.py` has the case on Ceph's own policies |
+| The three rows above | [A second reader](vouchers.md#the-changed-tests) found them as strict, but for a deleted test of permits, which is back |
+| `test_a_relay_takes_no_voucher_if_its_store_checks_no_signature` | Its gateway knows a voucher by its header, as the query is gone. Its assertions are the same. This has had no second reader |

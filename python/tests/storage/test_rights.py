@@ -130,6 +130,29 @@ def test_a_right_to_read_a_table_is_no_right_to_write_it(guarded: Guarded) -> No
 
 
 @pytest.mark.ceph
+def test_large_rows_are_staged_only_at_tables_that_their_writer_may_write(guarded: Guarded) -> None:
+    names = [f"t{it}" for it in range(6)]
+    for name in names:
+        guarded.lake.create_table(name, SCHEMA)
+    shut, logs = guarded.folder("shut"), f"{guarded.root}/*/log/*"
+    guarded.give(allow(GET + PUT, f"{guarded.root}/*"), deny(PUT, f"{shut}/*", logs))
+
+    def write(lake: ll.Lake, *tables: str) -> None:
+        with lake.transaction() as tx:
+            for name in tables:
+                tx.table(name).append(rows(*(secrets.randbits(50) for _ in range(4000))))
+
+    with Server("--lake", guarded.lake.uri, "relay", "--listen", "127.0.0.1:0") as second:
+        second.wait_until_healthy()
+        lake = guarded.open()
+        write(lake, *names)
+        with denied():
+            write(lake, *names, "shut")
+    counts = [guarded.lake.table(it).scan().count() for it in (*names, "shut")]
+    assert counts == [4000] * 6 + [1]
+
+
+@pytest.mark.ceph
 def test_a_writer_that_spells_the_endpoint_otherwise_puts_its_own_permit(guarded: Guarded) -> None:
     logs = f"{guarded.root}/*/log/*"
     guarded.give(allow(GET + PUT, f"{guarded.root}/*"), deny(PUT, logs))
