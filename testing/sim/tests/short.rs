@@ -46,7 +46,7 @@ fn so_too_with_changes_by_key_and_their_resolvers() {
 fn so_too_with_statements_that_are_redone() {
     let branches = "redo: saved under a lock\nredo: saved with rows undone\nredo: looked for older rows\n\
         redo: saved ahead of an upsert";
-    check(FIRST_STATEMENT_SEED..FIRST_STATEMENT_SEED + 24, branches);
+    check(FIRST_STATEMENT_SEED..FIRST_STATEMENT_SEED + 128, branches);
 }
 
 #[test]
