@@ -30,7 +30,7 @@ class Follower(Director):
 
     def __init__(self, place, recorder, options, number):
         super().__init__(place, recorder, options, number)
-        self._watched = gated(place, self._count)
+        self._watched = gated(place, self._count).vouching()
         self._writer = Client(place, recorder, "direct").lake
         self._reader, self._log_reads = self._new_reader(), 0
 
