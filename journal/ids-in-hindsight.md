@@ -33,6 +33,32 @@ Resolves that overlap in time would shorten the wait to *T*, but the log refuses
 
 **Prompt resolves cost commits.** A stream of a few commits a second gets a resolve for each, and a reservation every 4 s. Under 262,144 rows, testing the keys takes less time than the wait, so such tables are left as they were.
 
+## What it gained, and where it misses
+
+`changes` ran on 30 million rows and not 100, for 25 s after 20 at rest, with `changes.scan_every_s=6`, on 32 quiet cores. There were three alternating runs of `14423e6d`, given the benchmark's new queries, and of `a04269e6`, which has other changes too.
+Every answer was right. These are the ranges of the runs' medians, in ms and in MB from the bucket. What relays sent is not counted.
+
+| | At rest, after | Under load, before | After | MB at rest | Before | After |
+|---|--:|--:|--:|--:|--:|--:|
+| `count`, kept handle | 18-37 | 872-1,058 | 491-780 | 0 | 498-502 | 0.1-0.3 |
+| New handle | 51-62 | 1,096-1,260 | 596-837 | 0 | 496-702 | 0.1-0.2 |
+| One column, kept | 290-309 | 807-905 | 728-992 | 125 | 612-616 | 130-133 |
+| New | 308-444 | 1,030-1,153 | 856-1,100 | 125 | 612-614 | 129-133 |
+| One key, kept | 97-135 | 307-385 | 358-417 | 0.3 | 14-16 | 13-19 |
+| New | 162-184 | 466-520 | 383-437 | 0.3 | 14-18 | 15-18 |
+| Whole scan, kept | 794-844 | 1,218-1,349 | **1,356-1,777** | 730 | 731-740 | 726-739 |
+| New | 777-868 | 1,302-1,355 | **1,680-1,855** | 730 | 734-736 | 735-739 |
+| An analyst's plan | | 251-267 | **563-784** | | | |
+
+No key column is read, and the querying processes took 1.5 to 2.1 cores where they took 3.7 to 4.1. **But the wait is 500 to 750 ms, and the limit allows 300.** So whole scans and bare plans are slower than they were, and the plans' p99 went from 470 ms to 1.3 s.
+
+I had tuned to 100 commits a second, where a resolve takes about 60 ms. One later run at 300 a second, on 4 million rows and a busy machine, showed that resolves have two paces.
+With about 7,000 keys each they take 75 ms. With 30,000 they take 450 ms, which gathers 30,000 more. That run left the slow pace by chance after 3 s, and the quiet runs seem to have stayed in it.
+There are two suspects, and neither was measured alone. Sets of over 64 KiB take a put before the commit, and a get in each reader. And the resolver follows the log only between its commits, so it asks for more segments than the four that the relay has at hand.
+It should follow while it commits, and larger sets should travel in the segment. A scan that reads the key's columns anyway should not wait at all.
+
+One key gained nothing at this backlog. Its bytes are probably the key columns of files that are not indexed yet. `tenfold-changes`, Spark's splits and the catalog were not timed.
+
 ## Not waiting in vain
 
 A reader waits only while a maintainer has reserved the chore, and for as long as reading the keys would take. A reservation outlives its maintainer by 12 s, though.
