@@ -107,3 +107,44 @@ The phases are of the calls that ended. In the last column a commit took 2.7 ms 
 - **Then the herd on the lake log.** At full size, analysts who had left their relays made 38,000 gets a second of its segments, fetched its root at 426 MB a second, and filled their own machines. The store now bore that: no node sent over 73 MB a second, and none was killed.
 - **A slow machine still makes the tail.** With appends alone, quiet tables' p90 was three times the hottest's. The least idle relay had lost 24% of its cores, and is the likely cause, but the records do not say which relay served a call.
 - **One prefix is still asked too often.** Under load, callers made 8,000 gets a second under `lake/permits`, and a quarter to a half failed. Those are probably the beacons of relays that are behind.
+
+## With rows sent straight to their tables
+
+Two more runs asked whether 30% holds once a transaction's rows stay off the coordinator, and whether the 10,000 appends a second are right. The build had `fc4391e2`, the cheaper polls, and the first draft of quicker merges. It did not have the new rule for overload, **with which `fleet` has not been run.**
+
+| Each for 30 s, on new machines | 30% | Full rate with no transactions or analysts |
+|---|---|---|
+| Saved, and found by a new process | All 89,990, and 108,108 reads were right | All 300,128 |
+| Half of the machines, 90% and the last had finished after | 30.35, 30.38, 30.51 s | 33.3, 33.8, 33.9 s |
+| Appends, p50 / p99 in ms | 310 / 1,909 | 529 / 5,348 |
+| Transactions | 893 / 4,350 | |
+| First reads | 150 / 1,167 | |
+| Subscribers, p50; deliveries that had not come 5 s after the end | 5,662; 6% | 4,082; 3% |
+| Dollars for a million commits | 16.93 | 5.79 |
+| The relay that the host took most from | 29% | 61% |
+| The busiest relay | 216 MB a second out, and 66,000 packets | 108 out, 93 in, and 90,000 packets |
+
+So the highest share that holds has gone from 20% to at least 30%, with the median append at 310 ms where it was over 1,500. The appends alone held twice, but their tail was three times longer the second time.
+
+## What stands in the way
+
+| | The measurement |
+|---|---|
+| The hottest table's relay serves all its readers and subscribers | At 30% it sent 216 MB a second, over three times the mean, on a link of about 250. Its subscribers were seconds behind, and some had not caught up by the end |
+| Appends still wait behind transactions | At 30% a warm append to a quiet table spent 333 ms in its commit at the median. At 50% with no transactions it spent 108 |
+| A caller that leaves its relay opens the whole lake log | 38,000 gets and 426 MB a second at full size, and the clients' cores were 86% full |
+| One maintainer cannot merge the hottest table's files as fast as they come | 10,000 small files at 30%, and 52,000 at the full rate. A read took 8.5 ms of its reader's processor at 30%, which would be 100 cores at full size |
+| Opening a table is a look at its log | With appends alone, relays made 23,000 gets a second for 7,300 first calls, and 5,500 puts of segments. Opening was 46% of a first call |
+| Nothing moves a log off a slow relay | The host took 24 to 63% of the least idle relay's cores in most runs, and each relay kept its twelfth of the tables |
+
+## On one machine
+
+`tenfold-lake` fills a machine of 32 cores, and that is why it waits longer than a model with no processors says. At `14423e6d` its analysts took 7.8 cores, the store 6.6, writers 5.2, relays 4.6 and upkeep 1.3.
+The machine was 10% idle, and threads waited for a core for 60 seconds in each second, while they ran for 25. A commit passes through many threads, and waits at each. That run still had the old proofs of rights, so it shows the cause only if the same holds without them.
+
+The rules that came after `e26faa0a` did not slow it or the others. These are appends' p99s in ms, of three alternating runs of 15 s. `tenfold-lake` collapsed in all six.
+
+| | `e26faa0a` | `14423e6d` |
+|---|---|---|
+| `storm` | 468, 353, 374 | 368, 370, 357 |
+| `corvid` | 479, 435, 467 | 438, 449, 443 |

@@ -23,6 +23,7 @@ A maintainer asked the relays once, two seconds after its start, and took a seco
 
 Openings now take turns, which are handed out every two seconds. Beside relays, all the maintainers together open tables no faster than they later look at idle ones, which is 40 a second. Only 30 s of silence brings the quick pace.
 The price is that a table with old small files and no new commits waits for its first visit as long as for any other look: up to 42 minutes in a lake of 100,000, where eight maintainers took four.
+Maintainers' gets of hints, one for each opening, went from 755 a second to about 170.
 
 ## An idle lake
 
@@ -36,8 +37,13 @@ Such gets were 9,200 a second at a tenth of the load and 11,100 at a fifth, so m
 
 A poll of a quiet log is now one get of the next position, and a whole look only if that is filled, or every ten seconds. A follower needs no fresh head to be right.
 If the position is filled and trimmed between two polls, or the log is rolled back, it hears of that up to ten seconds later.
+With 1,000 subscribers and no analysts, relays made 5,700 such gets a second before and 2,400 after, in one run each.
 
 ## Small files
 
 This follows the load, but every reader pays for it. A maintainer merged a table's small files every 5 s, and a merge takes about as long as its files took to gather. So at half of `fleet` the hottest table had up to 16,000.
 It now merges as soon as 1,024 should have gathered, but at most once a second. Tables with under 200 commits a second are as before.
+In simulated time, 500 commits a second now leave under 1,600 files, where five seconds bring 2,500.
+
+The first draft took the rate from the commits in the maintainer's head. A head that has just been opened has few of those, and one that is in hand after a long merge has no recent ones, so the test found 2,005 files. The checkpoints' marks now count too.
+**No real run shows a gain.** Only that draft ran on separate machines, and left 10,000 files at 30% of `fleet` and 52,000 at its full rate. There a merge itself is probably too slow.

@@ -1133,3 +1133,310 @@ The requests to the store, copies included: 53700 for each second of load.
 | writers | get lake/relays | 1034 | 39 | 1.0 | 49 |
 | writers | get lake/rosters | 1891 | 40 | 1.9 | 0 |
 | writers | put tables/data | 9.3 | 272 | 89 | 0 |
+
+## With rows sent straight to their tables: `fleet duration_s=30 history.commits=50000 streams.writers=4500 streams.rate=3000 analysts.people=9000 analysts.rate=3600 drain_s=5 commit.relays=12 commit.relay_machines=12 store.machines=48`; machines: 92
+
+The course of the run. Rates are for a second, and waits in ms.
+
+| From, s | Commits due | Saved | p50 | p99 | Reads due | Answered | p50 | p99 |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 2988 | 2705 | 319 | 1215 | 3600 | 3390 | 159 | 450 |
+| 3 | 3017 | 3017 | 278 | 910 | 3609 | 3613 | 148 | 449 |
+| 6 | 3001 | 3017 | 240 | 950 | 3609 | 3587 | 144 | 559 |
+| 9 | 3001 | 2664 | 483 | 4226 | 3580 | 3558 | 183 | 1007 |
+| 12 | 2799 | 2572 | 777 | 3583 | 3603 | 3460 | 211 | 1443 |
+| 15 | 3192 | 3215 | 583 | 3171 | 3603 | 3589 | 208 | 2057 |
+| 18 | 2993 | 3038 | 610 | 2928 | 3611 | 3672 | 212 | 1537 |
+| 21 | 2984 | 3466 | 342 | 1714 | 3606 | 3706 | 162 | 1297 |
+| 24 | 3019 | 3052 | 264 | 1212 | 3610 | 3654 | 143 | 1041 |
+| 27 | 2996 | 3043 | 199 | 678 | 3605 | 3586 | 133 | 1342 |
+| 30 | 0 | 199 |  |  | 0 | 221 |  |  |
+
+When machines had saved all the commits of a phase, in seconds.
+
+| Phase | The last was due | Half | 90% | The last | Which machine |
+|---|---|---|---|---|---|
+| The start | 5 | 5.84 | 5.87 | 5.88 | 34 |
+| The rest | 30 | 30.35 | 30.38 | 30.51 | 28 |
+
+The phases of the calls that ended, in ms.
+
+| Call and phase | p50 | p90 | p99 | % of all | % of the slowest 1% |
+|---|---|---|---|---|---|
+| **First commit to a table:** 56320, and 0 never ended | 276 | 727 | 1742 | | |
+| behind its caller's last | 0 | 0 | 1254 | 9.6 | 77 |
+| behind its process | 1.2 | 2.5 | 16 | 0.5 | 0 |
+| open | 68 | 148 | 407 | 23 | 6.7 |
+| upload | 0 | 0 | 0 | 0.1 | 0.1 |
+| commit or plan | 182 | 548 | 967 | 66 | 16 |
+| computing, within those | 1.4 | 2.9 | 10 | 0.5 | 0.1 |
+| **First read:** 78709, and 0 never ended | 150 | 393 | 1167 | | |
+| behind its caller's last | 0 | 0 | 0 | 0.8 | 7.8 |
+| behind its process | 1.4 | 6.9 | 99 | 2.6 | 5.9 |
+| open | 133 | 341 | 928 | 87 | 73 |
+| commit or plan | 5.8 | 48 | 232 | 9.6 | 14 |
+| computing, within those | 3.1 | 16 | 48 | 3.1 | 1.9 |
+| **Transaction:** 8939, and 0 never ended | 893 | 2391 | 4350 | | |
+| behind its caller's last | 0 | 0 | 1545 | 3.9 | 21 |
+| behind its process | 1.2 | 2.5 | 16 | 0.2 | 0 |
+| open | 95 | 203 | 525 | 10.0 | 5.1 |
+| commit or plan | 771 | 2112 | 3793 | 86 | 74 |
+| computing, within those | 4.5 | 9.9 | 31 | 0.5 | 0.2 |
+| **Warm commit, hottest table:** 14656, and 0 never ended | 458 | 980 | 2374 | | |
+| behind its caller's last | 0 | 0 | 1600 | 8.8 | 75 |
+| behind its process | 1.2 | 2.4 | 18 | 0.4 | 0 |
+| commit or plan | 448 | 877 | 1295 | 91 | 25 |
+| computing, within those | 1.0 | 1.8 | 7.2 | 0.2 | 0 |
+| **Warm commit, other tables:** 10052, and 0 never ended | 344 | 801 | 2124 | | |
+| behind its caller's last | 0 | 0 | 1541 | 12 | 78 |
+| behind its process | 1.2 | 2.5 | 22 | 0.5 | 0 |
+| upload | 0 | 0 | 0 | 0.1 | 0 |
+| commit or plan | 333 | 708 | 1115 | 87 | 22 |
+| computing, within those | 0.8 | 1.5 | 7.2 | 0.3 | 0.1 |
+| **Warm read:** 29399, and 0 never ended | 202 | 498 | 1261 | | |
+| behind its caller's last | 0 | 0 | 0 | 0.8 | 9.5 |
+| behind its process | 1.3 | 7.7 | 140 | 2.6 | 7.6 |
+| open | 181 | 426 | 938 | 85 | 65 |
+| commit or plan | 13 | 67 | 345 | 12 | 17 |
+| computing, within those | 8.3 | 26 | 71 | 4.7 | 2.7 |
+
+Which commits were the slowest.
+
+| Commits | % of all | % of the slowest 1% |
+|---|---|---|
+| First commit to a table | 63 | 18 |
+| Transaction | 9.9 | 69 |
+| Warm commit, hottest table | 16 | 8.2 |
+| Warm commit, other tables | 11 | 5.0 |
+| To the hottest table | 30 | 70 |
+| Due in the start | 16 | 0 |
+| Due in second 11 | 3.4 | 18 |
+| Due in second 12 | 3.3 | 16 |
+| Due in second 13 | 3.3 | 10 |
+| From machine 20 | 3.1 | 7.0 |
+| From machine 28 | 3.2 | 5.6 |
+| From machine 13 | 3.1 | 4.6 |
+
+The processes until 30 s, in cores.
+
+| Role | Processes | Computing | In the kernel | Waiting for a core | The busiest process | MB/s to disk | µs for a commit |
+|---|---|---|---|---|---|---|---|
+| analysts | 128 | 22 | 8.6 | 7.4 | 0.4 | 1.2 | 10251 |
+| observer | 1 | 0 | 0 | 0 | 0 | 0 | 15 |
+| relays | 12 | 14 | 6.1 | 8.5 | 2.9 | 0 | 6951 |
+| store | 48 | 20 | 17 | 37 | 1.0 | 687 | 12545 |
+| subscribers | 128 | 2.4 | 1.1 | 2.0 | 0.3 | 0.4 | 1169 |
+| upkeep | 8 | 2.7 | 1.2 | 6.6 | 0.9 | 0 | 1322 |
+| writers | 128 | 9.4 | 3.4 | 6.4 | 0.2 | 0.6 | 4342 |
+
+The machines until 30 s: each kind, with its least idle and those that took in and sent the most. The first six columns are % of the cores.
+
+| Machines of | Computing | In the kernel | Other programs | Taken by the host | Idle, for the disk | Idle | MB/s in | Out | Packets a ms | % sent again | MB/s to disk | % disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| **relays:** the mean of 12 | 15 | 6.4 | 16 | 9.6 | 0 | 53 | 19 | 67 | 42 | 0 | 0.2 | 0.3 |
+| machine 3 | 14 | 7.2 | 14 | 29 | 0 | 37 | 17 | 53 | 39 | 0 | 0.2 | 0.2 |
+| machine 6 | 27 | 9.6 | 23 | 2.7 | 0 | 38 | 48 | 216 | 66 | 0.1 | 0.2 | 0.9 |
+| **store:** the mean of 48 | 10 | 9.0 | 25 | 7.1 | 1.6 | 47 | 25 | 26 | 28 | 0 | 16 | 15 |
+| machine 75 | 7.4 | 9.4 | 13 | 48 | 1.9 | 21 | 23 | 23 | 23 | 0 | 15 | 30 |
+| machine 57 | 12 | 10 | 22 | 1.4 | 1.6 | 53 | 34 | 39 | 31 | 0 | 15 | 13 |
+| **writers:** the mean of 32 | 19 | 7.4 | 9.1 | 10 | 0 | 54 | 23 | 23 | 13 | 0.1 | 0 | 0 |
+| machine 28 | 27 | 14 | 2.1 | 45 | 0 | 13 | 40 | 40 | 16 | 0.3 | 0 | 0 |
+| machine 31 | 28 | 13 | 8.0 | 30 | 0 | 21 | 59 | 59 | 18 | 0.1 | 0 | 0 |
+
+The requests to the store, copies included: 54436 for each second of load.
+
+| Role | Request | A second | Mean ms | MB/s | Failed a second |
+|---|---|---|---|---|---|
+| analysts | get lake/checkpoints | 1.9 | 277 | 2.5 | 0.9 |
+| analysts | get lake/labels | 1983 | 46 | 0.7 | 0 |
+| analysts | get lake/log | 228 | 63 | 1.0 | 0 |
+| analysts | get lake/relays | 699 | 43 | 0.7 | 1.9 |
+| analysts | get lake/rosters | 1214 | 45 | 1.2 | 0 |
+| relays | get lake/checkpoints | 1.7 | 191 | 4.2 | 0.9 |
+| relays | get lake/end, for readers | 365 | 31 | 0 | 0.4 |
+| relays | get lake/ends | 371 | 31 | 0 | 0 |
+| relays | get lake/ends, for readers | 1233 | 32 | 0 | 0 |
+| relays | get lake/floor | 110 | 30 | 0 | 0 |
+| relays | get lake/floor, for readers | 349 | 31 | 0 | 0 |
+| relays | get lake/log | 1251 | 31 | 1.5 | 0 |
+| relays | get lake/log, for readers | 3411 | 32 | 5.6 | 0 |
+| relays | get tables/checkpoints, for readers | 293 | 33 | 6.3 | 0.1 |
+| relays | get tables/end | 951 | 33 | 0 | 0 |
+| relays | get tables/end, for readers | 756 | 32 | 0 | 0 |
+| relays | get tables/ends | 1076 | 32 | 0 | 0 |
+| relays | get tables/ends, for readers | 1009 | 32 | 0 | 0 |
+| relays | get tables/floor | 1431 | 32 | 0 | 0 |
+| relays | get tables/floor, for readers | 900 | 31 | 0 | 0 |
+| relays | get tables/hint | 387 | 34 | 0 | 0 |
+| relays | get tables/hint, for readers | 205 | 31 | 0 | 0 |
+| relays | get tables/inbox | 169 | 32 | 0 | 0 |
+| relays | get tables/log | 8970 | 32 | 12 | 0 |
+| relays | get tables/log, for readers | 6057 | 32 | 9.6 | 2.4 |
+| relays | get tables/packs, for readers | 29 | 69 | 12 | 5.1 |
+| relays | put lake/log | 138 | 55 | 0.5 | 0 |
+| relays | put tables/checkpoints | 65 | 57 | 1.6 | 0 |
+| relays | put tables/end | 121 | 54 | 0 | 0 |
+| relays | put tables/ends | 1186 | 56 | 0.1 | 0 |
+| relays | put tables/log | 5677 | 59 | 246 | 0 |
+| relays | put tables/packs | 65 | 103 | 31 | 0 |
+| relays | voucher tables/end | 368 | 33 | 0 | 0 |
+| relays | voucher tables/end, for readers | 241 | 32 | 0 | 0 |
+| relays | voucher tables/permits | 654 | 56 | 0 | 0 |
+| subscribers | get tables/checkpoints | 4.9 | 74 | 1.1 | 0.6 |
+| subscribers | get tables/data | 22 | 143 | 70 | 0 |
+| subscribers | get tables/log | 245 | 65 | 17 | 0.2 |
+| subscribers | get tables/packs | 960 | 39 | 138 | 2.5 |
+| upkeep | get lake/checkpoints | 0.7 | 337 | 1.5 | 0.4 |
+| upkeep | get lake/end | 160 | 32 | 0 | 0.1 |
+| upkeep | get lake/ends | 232 | 32 | 0 | 0 |
+| upkeep | get lake/log | 1771 | 33 | 5.0 | 0 |
+| upkeep | get tables/checkpoints | 55 | 34 | 1.3 | 0.1 |
+| upkeep | get tables/data | 2.3 | 109 | 4.6 | 0 |
+| upkeep | get tables/end | 422 | 34 | 0 | 0 |
+| upkeep | get tables/ends | 1001 | 33 | 0 | 0 |
+| upkeep | get tables/floor | 518 | 33 | 0 | 0 |
+| upkeep | get tables/hint | 177 | 34 | 0 | 0 |
+| upkeep | get tables/log | 3994 | 46 | 52 | 1.7 |
+| upkeep | get tables/packs | 662 | 99 | 27 | 0.6 |
+| upkeep | put tables/data | 11 | 169 | 30 | 0.1 |
+| writers | get lake/labels | 446 | 42 | 0 | 0 |
+| writers | get lake/relays | 313 | 41 | 0.3 | 0.8 |
+| writers | get lake/rosters | 526 | 42 | 0.5 | 0 |
+| writers | put tables/data | 2.4 | 319 | 23 | 0 |
+
+## With rows sent straight to their tables: `fleet duration_s=30 history.commits=50000 streams.writers=15000 streams.rate=10000 analysts.people=30000 analysts.rate=12000 drain_s=5 streams.multi_table_share=0 subscribers.on_hottest=0 analysts.people=0 analysts.rate=0 commit.relays=12 commit.relay_machines=12 store.machines=48`; machines: 92
+
+The course of the run. Rates are for a second, and waits in ms.
+
+| From, s | Commits due | Saved | p50 | p99 | Reads due | Answered | p50 | p99 |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 10027 | 8779 | 306 | 1331 | 1.0 | 0.7 | 625 | 671 |
+| 3 | 10036 | 8957 | 381 | 2583 | 1.0 | 0.7 | 1433 | 1525 |
+| 6 | 9973 | 9719 | 464 | 3064 | 0.7 | 1.0 | 292 | 304 |
+| 9 | 10039 | 10233 | 446 | 3008 | 1.0 | 1.3 | 1505 | 1904 |
+| 12 | 9329 | 9875 | 368 | 4171 | 0 | 0 |  |  |
+| 15 | 10647 | 8568 | 677 | 5456 | 1.3 | 0.3 | 553 | 2971 |
+| 18 | 9997 | 9292 | 1026 | 6977 | 0.7 | 1.0 | 420 | 4052 |
+| 21 | 9960 | 9615 | 966 | 7036 | 0.7 | 0.3 | 3575 | 3673 |
+| 24 | 10011 | 10247 | 714 | 5864 | 1.0 | 1.7 | 284 | 2693 |
+| 27 | 10016 | 11014 | 682 | 4012 | 1.0 | 0.7 | 628 | 1530 |
+| 30 | 0 | 3667 |  |  | 0 | 0.7 |  |  |
+| 33 | 0 | 69 |  |  | 0 | 0 |  |  |
+
+When machines had saved all the commits of a phase, in seconds.
+
+| Phase | The last was due | Half | 90% | The last | Which machine |
+|---|---|---|---|---|---|
+| The start | 5 | 7.15 | 8.40 | 9.78 | 29 |
+| The rest | 30 | 33.34 | 33.76 | 33.87 | 19 |
+
+The phases of the calls that ended, in ms.
+
+| Call and phase | p50 | p90 | p99 | % of all | % of the slowest 1% |
+|---|---|---|---|---|---|
+| **First commit to a table:** 219405, and 0 never ended | 382 | 2472 | 5442 | | |
+| behind its caller's last | 0 | 962 | 3890 | 29 | 54 |
+| behind its process | 1.0 | 2.0 | 18 | 0.2 | 0 |
+| open | 106 | 951 | 2960 | 38 | 31 |
+| commit or plan | 120 | 804 | 1995 | 32 | 16 |
+| computing, within those | 1.3 | 2.7 | 7.6 | 0.2 | 0 |
+| **First read:** 25, and 0 never ended | 671 | 3575 | 4052 | | |
+| behind its process | 120 | 179 | 188 | 9.3 | 3.4 |
+| open | 516 | 2812 | 3718 | 83 | 92 |
+| commit or plan | 37 | 337 | 666 | 7.4 | 4.9 |
+| computing, within those | 7.8 | 66 | 98 | 1.4 | 1.6 |
+| **Warm commit, hottest table:** 51184, and 0 never ended | 1006 | 2623 | 5324 | | |
+| behind its caller's last | 0 | 1215 | 4105 | 25 | 74 |
+| behind its process | 0.9 | 2.0 | 18 | 0.1 | 0 |
+| commit or plan | 849 | 1831 | 3276 | 75 | 26 |
+| **Warm commit, other tables:** 29516, and 0 never ended | 249 | 2006 | 4442 | | |
+| behind its caller's last | 0 | 1100 | 3649 | 40 | 76 |
+| behind its process | 0.9 | 2.1 | 18 | 0.2 | 0 |
+| commit or plan | 184 | 1200 | 2829 | 60 | 24 |
+| computing, within those | 0.8 | 1.5 | 4.3 | 0.1 | 0 |
+
+Which commits were the slowest.
+
+| Commits | % of all | % of the slowest 1% |
+|---|---|---|
+| First commit to a table | 73 | 79 |
+| Warm commit, hottest table | 17 | 17 |
+| Warm commit, other tables | 9.8 | 4.6 |
+| To the hottest table | 25 | 42 |
+| Due in the start | 16 | 0 |
+| Due in second 22 | 3.3 | 15 |
+| Due in second 23 | 3.3 | 12 |
+| Due in second 21 | 3.3 | 12 |
+| From machine 29 | 3.1 | 11 |
+| From machine 14 | 3.1 | 10 |
+| From machine 20 | 3.1 | 9.7 |
+
+The processes until 34 s, in cores.
+
+| Role | Processes | Computing | In the kernel | Waiting for a core | The busiest process | MB/s to disk | µs for a commit |
+|---|---|---|---|---|---|---|---|
+| observer | 1 | 0 | 0 | 0 | 0 | 0 | 4.7 |
+| relays | 12 | 12 | 5.8 | 7.9 | 2.8 | 0 | 1947 |
+| store | 48 | 20 | 18 | 44 | 1.0 | 1336 | 4221 |
+| subscribers | 128 | 0.7 | 0.3 | 0.8 | 0.2 | 0.1 | 115 |
+| upkeep | 8 | 3.7 | 1.1 | 3.3 | 1.2 | 0 | 541 |
+| writers | 128 | 26 | 7.2 | 6.2 | 0.4 | 1.7 | 3681 |
+
+The machines until 34 s: each kind, with its least idle and those that took in and sent the most. The first six columns are % of the cores.
+
+| Machines of | Computing | In the kernel | Other programs | Taken by the host | Idle, for the disk | Idle | MB/s in | Out | Packets a ms | % sent again | MB/s to disk | % disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| **relays:** the mean of 12 | 12 | 6.0 | 14 | 13 | 0 | 55 | 28 | 38 | 44 | 0.2 | 0 | 0 |
+| machine 3 | 11 | 7.6 | 1.6 | 61 | 0 | 19 | 21 | 21 | 35 | 1.2 | 0 | 0 |
+| machine 6 | 25 | 9.7 | 25 | 2.4 | 0 | 38 | 93 | 108 | 90 | 0.5 | 0 | 0 |
+| **store:** the mean of 48 | 10 | 9.3 | 25 | 7.2 | 1.8 | 46 | 39 | 39 | 28 | 0 | 30 | 17 |
+| machine 86 | 7.7 | 11 | 4.5 | 63 | 1.9 | 12 | 39 | 39 | 17 | 0.1 | 31 | 41 |
+| machine 85 | 8.6 | 8.8 | 26 | 0.5 | 1.5 | 55 | 47 | 47 | 34 | 0 | 32 | 12 |
+| **writers:** the mean of 32 | 16 | 4.5 | 9.2 | 8.4 | 0 | 62 | 7.2 | 15 | 13 | 0.2 | 0 | 0 |
+| machine 28 | 21 | 7.9 | 5.2 | 41 | 0 | 26 | 13 | 14 | 15 | 0.2 | 0 | 0 |
+| machine 32 | 26 | 10 | 8.9 | 24 | 0 | 31 | 52 | 52 | 20 | 0.2 | 0 | 0 |
+
+The requests to the store, copies included: 54442 for each second of load.
+
+| Role | Request | A second | Mean ms | MB/s | Failed a second |
+|---|---|---|---|---|---|
+| relays | get lake/checkpoints | 1.6 | 119 | 2.7 | 0.8 |
+| relays | get tables/end | 1949 | 41 | 0.1 | 0 |
+| relays | get tables/end, for readers | 210 | 35 | 0 | 0 |
+| relays | get tables/ends | 2930 | 40 | 0.1 | 0 |
+| relays | get tables/ends, for readers | 222 | 35 | 0 | 0 |
+| relays | get tables/floor | 2643 | 39 | 0 | 0 |
+| relays | get tables/floor, for readers | 204 | 34 | 0 | 0 |
+| relays | get tables/hint | 770 | 42 | 0 | 0 |
+| relays | get tables/inbox | 315 | 45 | 0 | 0 |
+| relays | get tables/log | 16931 | 42 | 24 | 0 |
+| relays | get tables/log, for readers | 1744 | 37 | 3.9 | 1.3 |
+| relays | get tables/packs, for readers | 21 | 47 | 9.0 | 2.4 |
+| relays | put tables/checkpoints | 99 | 70 | 3.2 | 0 |
+| relays | put tables/end | 152 | 67 | 0 | 0 |
+| relays | put tables/ends | 1451 | 69 | 0.1 | 0 |
+| relays | put tables/hint | 135 | 66 | 1.2 | 0 |
+| relays | put tables/log | 5117 | 74 | 299 | 0.1 |
+| relays | put tables/packs | 246 | 161 | 125 | 0.1 |
+| relays | voucher tables/end | 719 | 41 | 0 | 0 |
+| relays | voucher tables/permits | 782 | 70 | 0 | 0 |
+| subscribers | get lake/rosters | 114 | 42 | 0.1 | 0 |
+| subscribers | get tables/data | 3.5 | 153 | 11 | 0 |
+| subscribers | get tables/log | 19 | 49 | 2.6 | 0.1 |
+| subscribers | get tables/packs | 17 | 61 | 7.6 | 0.5 |
+| upkeep | get tables/checkpoints | 81 | 37 | 2.2 | 0.4 |
+| upkeep | get tables/data | 2.3 | 232 | 4.4 | 0.1 |
+| upkeep | get tables/end | 395 | 35 | 0 | 0 |
+| upkeep | get tables/ends | 937 | 35 | 0 | 0 |
+| upkeep | get tables/floor | 499 | 36 | 0 | 0 |
+| upkeep | get tables/hint | 162 | 36 | 0.1 | 0 |
+| upkeep | get tables/log | 4838 | 46 | 86 | 4.1 |
+| upkeep | get tables/packs | 1336 | 86 | 70 | 7.2 |
+| upkeep | put tables/data | 22 | 173 | 56 | 0 |
+| writers | get lake/labels | 1110 | 46 | 0 | 0 |
+| writers | get lake/permits | 3125 | 43 | 0.1 | 0.5 |
+| writers | get lake/relays | 1062 | 45 | 1.0 | 62 |
+| writers | get lake/rosters | 2681 | 40 | 2.7 | 0 |
+| writers | get tables/hint | 40 | 60 | 6.3 | 9.2 |
+| writers | get tables/log | 505 | 57 | 5.5 | 0 |
+| writers | put tables/data | 9.4 | 330 | 90 | 0 |
