@@ -49,6 +49,7 @@ The larger run met its time limit before it compared the rows or reported the st
 
 With a bucket of a UUID, DuckDB 1.5 found no row: it hashes them otherwise. So only the types that were tried in Trino and both DuckDBs are shown. The delete file that marks a restore applies only within a partition, so there is now one for each bucket.
 Of 10 files with a null each, and of 4 buckets and their nulls, each engine reads 1 (`skipping.py`).
+Spark, PyIceberg and Polars now do so only if the table asks for it: [with those statistics Spark deleted nulls](bugs/spark-deletes-nulls.md).
 
 ## Frame libraries
 

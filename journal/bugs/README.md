@@ -272,6 +272,7 @@ One that is marked open may be so only in part, and its file says which.
 - [PyIceberg's `inspect.entries()` raised](pyiceberg-could-not-list-entries.md)
 - [PyIceberg reads a null list of structs as an empty list](pyiceberg-null-lists-of-structs.md)
 - [PyIceberg's deletes take or leave the wrong rows beside a null](pyiceberg-nulls-in-filters.md)
+- [Spark's `DELETE` by `<>` took the rows with a null](spark-deletes-nulls.md)
 - [PyIceberg raises at a long number in a filter of a widened decimal](pyiceberg-widened-decimal.md)
 - [Engines misread files from before a widening, or from before all of a struct's members](files-from-before-a-change-of-columns.md)
 - [A rename that was undone shut engines out of a table with imported files](undone-rename-and-imports.md)

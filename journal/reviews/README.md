@@ -70,3 +70,4 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [Backups that guess nothing, and a repair's plan](backups-and-plans.md)
 - [Where the new rules meet](where-the-rules-meet.md)
 - [Vouchers, by a user with limited rights](vouchers.md)
+- [The catalog's bundles, buckets and changes of rows](bundles-and-position-deletes.md)

@@ -84,6 +84,7 @@ pub fn check(before: &BTreeMap<String, String>, next: &Definition) -> Result<()>
             | "key-index"
             | "open-parts"
             | "ledgerline.blind-appends"
+            | "ledgerline.skip-beside-nulls"
                 if value.to_lowercase().parse::<bool>().is_err() =>
             {
                 "true or false"

@@ -18,6 +18,10 @@ pub const PARTITION_BY: &str = "ledgerline.partition-by";
 pub const PARTITION_SEPARATOR: &str = "; ";
 /// A table with no key sets this to `true` if no engine upserts into it.
 pub const BLIND_APPENDS: &str = "ledgerline.blind-appends";
+/// A table sets this to `true` if no job of Spark's deletes or overwrites by `<>`. Spark, PyIceberg and
+/// Polars then skip files by a column that has nulls there, and Spark overwrites by it. It is off as
+/// `<>` would take those nulls too: see journal/bugs/spark-deletes-nulls.md.
+pub const SKIP_BESIDE_NULLS: &str = "ledgerline.skip-beside-nulls";
 pub const DATA_PATH: &str = "write.data.path";
 pub const METADATA_PATH: &str = "write.metadata.path";
 pub const INCREMENTAL_COMMITS: &str = "ledgerline.incremental-commits";
@@ -91,6 +95,10 @@ pub fn has_full_metrics(definition: &Definition) -> bool {
     })
 }
 
+pub fn skips_beside_nulls(definition: &Definition) -> bool {
+    definition.properties.get(SKIP_BESIDE_NULLS).is_some_and(|it| it.eq_ignore_ascii_case("true"))
+}
+
 /// Whether the catalog derives a property, so that no engine sets it.
 pub fn is_derived(key: &str) -> bool {
     [PARTITION_BY, DATA_PATH, METADATA_PATH, NAME_MAPPING].contains(&key)
@@ -107,12 +115,13 @@ pub fn check(wanted: &Properties, shown: &Properties, has_a_schema: bool) -> Res
     }
     let is_unknown = |key: &&String| {
         key.starts_with("ledgerline.")
-            && ![PARTITION_BY, BLIND_APPENDS, INCREMENTAL_COMMITS].contains(&key.as_str())
+            && ![PARTITION_BY, BLIND_APPENDS, INCREMENTAL_COMMITS, SKIP_BESIDE_NULLS]
+                .contains(&key.as_str())
     };
     if let Some(key) = wanted.keys().find(is_unknown) {
         return Err(unsupported(format!(
-            "the property {key} would have no effect: a table takes only {BLIND_APPENDS} and \
-             {INCREMENTAL_COMMITS} of Ledgerline's"
+            "the property {key} would have no effect: a table takes only {BLIND_APPENDS}, \
+             {INCREMENTAL_COMMITS} and {SKIP_BESIDE_NULLS} of Ledgerline's"
         )));
     }
     // Engines revise the name mapping along with a schema, and so does the next load.

@@ -8,6 +8,8 @@ import pyarrow as pa
 from conftest import UPLOADING
 
 COUNT = 16
+# Without it, only Trino and DuckDB skip by a column that has a null in the file.
+BESIDE_NULLS = {"ledgerline.skip-beside-nulls": "true"}
 EPOCH = dt.datetime(1970, 1, 1)
 # For each type: a value for each number, and its literal.
 TYPES = {
@@ -32,14 +34,14 @@ TYPES = {
 }
 
 
-def bucketed(lake, name):
+def bucketed(lake, name, properties):
     """Each value is in the row of its number, then comes a null, and then a dead row."""
     kind, value, literal = TYPES[name]
     values = [value(n) for n in range(COUNT)]
     column = [getattr(it, "bytes", it) for it in [*values, None, values[0]]]
     column = pa.array(column, getattr(kind, "storage_type", kind)).cast(kind)
     rows = pa.table({"id": range(COUNT + 2), "v": column, "bucket_1000": range(COUNT + 2)})
-    options = {"partition_by": ["bucket(4, v)"], "properties": UPLOADING}
+    options = {"partition_by": ["bucket(4, v)"], "properties": properties}
     table = lake.create_table(f"by_{name}", rows.schema, **options)
     table.append(rows)
     table.delete(f"id = {COUNT + 1}")
@@ -55,14 +57,14 @@ def wide_with_nulls(lake, **options):
     return table
 
 
-def cases(lake, types):
+def cases(lake, types, properties):
     """Each table, some conditions, the ids that meet any, and how many files hold those."""
-    table = wide_with_nulls(lake, properties=UPLOADING)
+    table = wide_with_nulls(lake, properties=UPLOADING | properties)
     yield table, ["c0 = 31"], [31], 1
     yield table, ["c29 > 80"], [81, 90, 91], 2
     yield table, ["c29 IS NULL AND id < 20"], [2, 12], 2
     for name in types:
-        table, each = bucketed(lake, name)
+        table, each = bucketed(lake, name, UPLOADING | properties)
         yield table, each[8:9], [8], 5 if name == "uuid" else 1
         yield table, each, list(range(COUNT)), 4 + (name == "uuid")
         yield table, ["v IS NULL"], [COUNT], 1
@@ -80,8 +82,8 @@ class Reads:
         return forward()
 
 
-def check(engine, lake, reads, types=TYPES):
-    for table, conditions, ids, most_files in cases(lake, types):
+def check(engine, lake, reads, types=TYPES, properties=None):
+    for table, conditions, ids, most_files in cases(lake, types, properties or {}):
         reads.files.clear()
         each = [f"SELECT id FROM lake.default.{table.name} WHERE {it}" for it in conditions]
         found = engine.sql(" UNION ALL ".join(each))

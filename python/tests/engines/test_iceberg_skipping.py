@@ -7,7 +7,7 @@ import pytest
 from conftest import SCHEMA, UPLOADING, ids, rows
 from gateway import gateway
 
-from engines import row_changes, skipping
+from engines import EngineError, row_changes, skipping
 from engines.test_duckdb_row_changes import DuckDb
 from engines.test_spark import start_spark
 
@@ -18,13 +18,14 @@ def test_duckdb_reads_only_the_files_that_may_match(catalog):
 
 
 def test_pyiceberg_plans_only_the_files_that_may_match(catalog):
-    for table, conditions, found, most_files in skipping.cases(catalog.lake, ["long", "text"]):
+    cases = skipping.cases(catalog.lake, ["long", "text"], skipping.BESIDE_NULLS)
+    for table, conditions, found, most_files in cases:
         scan = catalog.load(table.name).scan(" OR ".join(conditions))
         assert ids(scan) == found and len(scan.plan_files()) <= most_files, conditions
 
 
 def test_duckdb_and_pyiceberg_are_told_each_files_true_count_of_nulls(catalog):
-    table = skipping.wide_with_nulls(catalog.lake)
+    table = skipping.wide_with_nulls(catalog.lake, properties=skipping.BESIDE_NULLS)
     with catalog.lake.transaction() as transaction:
         for n in range(100, 106):
             transaction.table("wide").append(
@@ -57,6 +58,43 @@ def test_pyiceberg_rewrites_the_files_of_buckets(catalog, by):
     catalog.check("t", table.scan())
 
 
+def with_nulls(lake, name, **options):
+    """A file that has only the value, one with others and a null, and one of nulls."""
+    table = lake.create_table(name, SCHEMA, **options)
+    for new in {1: "bern"}, {2: "oslo", 3: None}, {4: None}:
+        table.append({"id": list(new), "depot": pa.array(new.values(), pa.string())})
+    return table
+
+
+@pytest.mark.parametrize("properties", [{}, skipping.BESIDE_NULLS])
+def test_pyiceberg_counts_no_null_as_unequal(catalog, properties):
+    with_nulls(catalog.lake, "t", partition_by=["bucket(16, depot)"], properties=properties)
+    assert catalog.load("t").scan("depot != 'bern'").count() == 1
+
+
+def test_pyiceberg_is_shown_nulls_only_while_the_table_allows_it_or_by_a_version(catalog):
+    table = with_nulls(catalog.lake, "t")
+    for name, allows, files in ("t", "true", 1), ("t", "false", 3), ("t@v3", "false", 1):
+        table.configure(properties=dict.fromkeys(skipping.BESIDE_NULLS, allows))
+        assert len(catalog.load(name).scan("depot = 'bern'").plan_files()) == files
+
+
+def check_nulls_are_not_unequal(spark, lake):
+    for number, partition_by in enumerate([[], ["depot"], ["bucket(16, depot)"]]):
+        for name, condition in ("unequal", "<> 'bern'"), ("unlike", "NOT LIKE 'b%'"):
+            table = with_nulls(lake, f"{name}{number}", partition_by=partition_by)
+            spark.sql(f"DELETE FROM lake.default.{table.name} WHERE depot {condition}")
+            assert ids(table.scan()) == [1, 3, 4]
+
+    table = with_nulls(lake, "days", partition_by=["depot"])
+    overwrite = "overwrite", "lake.default.days", "SELECT 5L id, 'oslo' depot, 0D kg"
+    with pytest.raises(EngineError, match="some, but not all"):
+        spark.call(*overwrite, "depot <> 'bern'")
+    table.configure(properties=skipping.BESIDE_NULLS)
+    spark.call(*overwrite, "depot = 'oslo'")
+    assert ids(table.scan()) == [1, 3, 4, 5]
+
+
 @pytest.mark.timeout(900)
 def test_spark_skips_files_and_rewrites_those_of_buckets(catalog, tmp_path, monkeypatch):
     monkeypatch.setenv("MASTER", "local[2]")
@@ -64,7 +102,9 @@ def test_spark_skips_files_and_rewrites_those_of_buckets(catalog, tmp_path, monk
         store = stack.enter_context(gateway(catalog.endpoint, reads := skipping.Reads()))
         monkeypatch.setenv("AWS_ENDPOINT_URL", store)
         spark = stack.enter_context(start_spark(catalog, tmp_path))
-        skipping.check(spark, catalog.lake, reads, ["long", "text", "day", "price"])
+        check_nulls_are_not_unequal(spark, catalog.lake)
+        types = ["long", "text", "day", "price"]
+        skipping.check(spark, catalog.lake, reads, types, skipping.BESIDE_NULLS)
         assert spark.sql("SELECT count(c29) AS n FROM lake.default.wide") == [{"n": 20}]
         spark.sql("DELETE FROM lake.default.wide WHERE c0 >= 10")
         spark.sql("UPDATE lake.default.by_text SET id = id + 100 WHERE id > 3")

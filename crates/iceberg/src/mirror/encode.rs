@@ -58,10 +58,14 @@ impl Entry {
         (path, bytes): (String, u64),
         file: &DataFile,
         definition: &Definition,
+        hides_nulls: bool,
     ) -> Self {
         let (mut nulls, mut lower, mut upper) = (Vec::new(), Vec::new(), Vec::new());
         let trusts_text = properties::has_full_metrics(definition);
         for bounds in file.bounds.0.iter().filter(|bounds| bounds.nulls || bounds.values) {
+            if hides_nulls && bounds.nulls {
+                continue;
+            }
             // Engines take bounds without a count of nulls to mean that there are none: a DELETE would
             // then drop the whole file. So such a column says nothing.
             let Some(count) = null_count(file, bounds) else { continue };
@@ -99,7 +103,7 @@ impl Entry {
             lower,
             upper,
             deletes_from: None,
-            partition: buckets::of(file, definition),
+            partition: None,
         }
     }
 
@@ -143,7 +147,7 @@ impl Entry {
         }
     }
 
-    /// Deletes apply only within their own partition.
+    /// Deletes apply only within their own partition, so they need their data file's.
     pub fn within(self, partition: Option<Partition>) -> Self {
         Self { partition, ..self }
     }

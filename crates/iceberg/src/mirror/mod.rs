@@ -103,6 +103,9 @@ struct Mirror {
     names_shown_keys: bool,
     #[serde(default)]
     is_brief: bool,
+    /// Whether its manifests say nothing of a column in a file where that has a null.
+    #[serde(default)]
+    hides_nulls: bool,
 }
 
 codec::kinds!(b'E' => Mirror);
@@ -338,7 +341,7 @@ impl Mirrors {
         let name = format!("v{}", view.version());
         match stored(view.table(), day, &name).await?.filter(|it| it.time == view.timestamp()) {
             Some(mirror) => Ok(Served::new(mirror, view)),
-            None => self.build(Lineage::Unknown, view, day, &name).await,
+            None => self.build(Lineage::Fixed, view, day, &name).await,
         }
     }
 

@@ -7,14 +7,14 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream, try_join};
-use ledgerline::{LiveFile, TableView, Version};
+use ledgerline::{Definition, LiveFile, TableView, Version};
 use ledgerline_format::{ColumnId, FileId, IdSet, Location, RowId, layout};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::forms::{Finder, Forms};
 use super::appends::Appends;
-use super::buckets;
+use super::buckets::{self, Partition};
 use super::bundles::{self, Bundles};
 use super::chunks::{self, Chunk};
 use super::copies::{self, Copies};
@@ -24,7 +24,7 @@ use super::rows::{StoredIds, positions};
 use super::uploads::{Uploads, joined};
 use super::{Dead, Mirror, Served};
 use crate::failure::{Result, invalid};
-use crate::properties::has_full_metrics;
+use crate::properties::{has_full_metrics, skips_beside_nulls};
 use crate::schema::{Schema, keeps_forms, widened};
 
 const CHUNKS_AT_ONCE: usize = 128;
@@ -39,6 +39,8 @@ pub enum Lineage<'a> {
     FromCreation,
     /// None, and the table's commits are not read.
     Unknown,
+    /// The same, for a version that was named, through which nobody writes.
+    Fixed,
     /// The last few of an earlier [brief](super::brief) mirror, if there is one.
     Briefly(Option<&'a Served>),
     /// None, but it reuses the files of a brief mirror of any version that has the same definition.
@@ -48,6 +50,13 @@ pub enum Lineage<'a> {
 impl Lineage<'_> {
     fn is_brief(self) -> bool {
         matches!(self, Self::Briefly(_) | Self::Beside(_))
+    }
+
+    /// Spark drops a file unread if its statistics show that no row equals a value. But a null is not
+    /// unequal either. So where Spark may write, a column with a null has no statistics.
+    fn hides_nulls(self, definition: &Definition) -> bool {
+        matches!(self, Self::After(_) | Self::FromCreation | Self::Unknown)
+            && !skips_beside_nulls(definition)
     }
 }
 
@@ -66,6 +75,7 @@ struct Builder {
     copies: Copies,
     bundles: Bundles,
     is_brief: bool,
+    hides_nulls: bool,
     /// Whether the old mirror's manifests are of today, and say what new ones would.
     reuses_manifests: bool,
     /// Whether engines can still read the old mirror's snapshots.
@@ -107,7 +117,9 @@ pub async fn mirror(
             let files = Mirror { copies: copies.clone(), bundles: bundles.clone(), ..files };
             (Some(&later.view), Arc::new(files))
         }
-        Lineage::FromCreation | Lineage::Unknown | Lineage::Briefly(None) => (None, Arc::default()),
+        Lineage::FromCreation | Lineage::Unknown | Lineage::Fixed | Lineage::Briefly(None) => {
+            (None, Arc::default())
+        }
     };
     let span = Span { table: view.table().id(), after: old.version, through: view.version() };
     let appends = async {
@@ -140,9 +152,11 @@ pub async fn mirror(
     let (added, mut removed) = ((&live - &was_live) | &moved, (was_live - &live) | moved);
     let has_moved = !added.is_disjoint(&had) || !removed.is_disjoint(&files);
     appends.rest = appends.rest.max(has_moved.then_some(Operation::Replace));
+    let hides_nulls = lineage.hides_nulls(now);
     // Bounds are as wide as their column, and engines read them by its present type.
     let reuses_manifests = old.day == day
         && old.names_shown_keys
+        && old.hides_nulls == hides_nulls
         && then.is_some_and(|then| {
             then.fields == now.fields && has_full_metrics(then) == has_full_metrics(now)
         });
@@ -161,6 +175,7 @@ pub async fn mirror(
         copies,
         bundles,
         is_brief: lineage.is_brief(),
+        hides_nulls,
         reuses_manifests,
         keeps_history: carries_over,
         widened,
@@ -202,7 +217,8 @@ pub async fn mirror(
             removed.iter().filter(|id| !matches!(old.dead.get(id), Some(Dead::All))).collect();
         for live in bundles::files_shown(before, &removed, &old.bundles).await? {
             let place = builder.place(&live, &old.copies);
-            gone.push(Entry::data(deleted, place, &live.file, now));
+            let entry = Entry::data(deleted, place, &live.file, now, hides_nulls);
+            gone.push(entry.within(builder.partition(&live)));
         }
     }
     builder.finish(next, appends, gone).await
@@ -272,7 +288,7 @@ impl Builder {
                 let status = self.status(file.version > self.span.after);
                 let path = format!("{}{}", self.view.table().lake().uri(), file.key);
                 let entry = Entry::deletes(status, path, file, self.path(live));
-                deletes.push(entry.within(buckets::of(&live.file, self.view.definition())));
+                deletes.push(entry.within(self.partition(live)));
             }
         }
         let rest = self.span.id_of_the_rest();
@@ -367,7 +383,16 @@ impl Builder {
     }
 
     fn entry(&self, since: (Status, SnapshotId), live: &LiveFile) -> Entry {
-        Entry::data(since, self.place(live, &self.copies), &live.file, self.view.definition())
+        let place = self.place(live, &self.copies);
+        Entry::data(since, place, &live.file, self.view.definition(), self.hides_nulls)
+            .within(self.partition(live))
+    }
+
+    /// Spark and PyIceberg take every row outside a value's bucket to be unequal to it. So only a
+    /// brief mirror has partitions of nulls.
+    fn partition(&self, live: &LiveFile) -> Option<Partition> {
+        let partition = buckets::of(&live.file, self.view.definition());
+        partition.filter(|numbers| self.is_brief || !numbers.contains(&None))
     }
 
     /// Whether the old mirror listed a file that one of the two versions has.

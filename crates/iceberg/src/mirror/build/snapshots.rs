@@ -186,6 +186,7 @@ impl Builder {
             list_key,
             names_shown_keys: true,
             is_brief: self.is_brief,
+            hides_nulls: self.hides_nulls,
             ..next
         })
     }
@@ -251,7 +252,7 @@ impl Builder {
         let (definition, mut partitions) = (self.view.definition(), BTreeSet::from([None]));
         if !buckets::fields(definition).is_empty() {
             let files = self.view.files(&Filter::ALL).await?;
-            partitions.extend(files.iter().map(|live| buckets::of(&live.file, definition)));
+            partitions.extend(files.iter().map(|live| self.partition(live)));
         }
         let entry = || Entry::deletes(self.status(true), path.clone(), &file, String::new());
         let entries = partitions.into_iter().map(|it| entry().of_any_file().within(it)).collect();
