@@ -13,6 +13,7 @@ mod progress;
 mod rows;
 mod secrets;
 mod time;
+mod upkeep_runtime;
 
 use std::ffi::OsString;
 use std::{io, process};
@@ -52,13 +53,16 @@ pub fn main(words: Vec<OsString>) -> u8 {
     if !matches!(command, commands::Command::Sql(_)) {
         context.do_without_cache();
     }
+    context.limit_memory();
     let runtime = match command {
         // A store node starts its own threads.
         commands::Command::Store(_) => Builder::new_current_thread().enable_all().build(),
         commands::Command::Sql(_) => ledgerline_sql::threads().enable_all().build(),
+        commands::Command::Maintain(_) | commands::Command::Compact(_) => {
+            upkeep_runtime::builder().enable_all().build()
+        }
         _ => Builder::new_multi_thread().enable_all().build(),
     };
-    context.limit_memory();
     let result = runtime.map_err(Into::into).and_then(|runtime| {
         let result = runtime.block_on(async {
             let sent = Sent::default();
