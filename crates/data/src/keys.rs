@@ -19,7 +19,7 @@ use ledgerline_format::{
 use siphasher::sip128::{Hasher128, SipHasher13};
 
 use crate::value::{Cell, for_each};
-use crate::{Shape, batch_bounds, invalid, memory, partition};
+use crate::{Shape, batch_bounds, invalid, memory, partition, sort_on_all_cores};
 
 /// More ranges skip more files, and take longer to test against each.
 pub const MOST_RANGES: usize = 128;
@@ -121,14 +121,7 @@ impl KeyCollector {
     pub fn add(&mut self, shape: &Shape, batch: &RecordBatch) -> Result<()> {
         self.shape = shape.clone();
         self.sample.get_or_insert_with(|| batch.clone());
-        let count = self.hashes.len() + batch.num_rows();
-        if count / CHECK_EVERY > self.hashes.len() / CHECK_EVERY {
-            memory::check_keys(count as u64)?;
-        }
-        self.hashes.extend(key_hashes(&self.shape, batch)?);
-        let bounds = batch_bounds(shape, &shape.conform_key(batch)?);
-        self.bounds =
-            Some(self.bounds.as_ref().map(|known| known.union(&bounds)).unwrap_or(bounds));
+        self.take_in(key_hashes(shape, batch)?, batch_bounds(shape, &shape.conform_key(batch)?))?;
         for (field, ranges) in self.shape.key().zip(&mut self.ranges) {
             let mut cells = Vec::with_capacity(batch.num_rows());
             for_each(column(batch, field)?, |_, cell| cells.push(cell));
@@ -148,6 +141,42 @@ impl KeyCollector {
         Ok(())
     }
 
+    /// Takes in the keys that another has gathered in the same shape, perhaps on another core.
+    pub fn join(&mut self, other: Self) -> Result<()> {
+        let Some(bounds) = other.bounds else { return Ok(()) };
+        self.take_in(other.hashes, bounds)?;
+        self.sample = self.sample.take().or(other.sample);
+        self.buckets.extend(other.buckets);
+        for (ranges, more) in self.ranges.iter_mut().zip(&other.ranges) {
+            let all = ranges.iter().chain(more).map(|(low, high)| (low.into(), high.into()));
+            let covered = cover(all.collect());
+            *ranges = covered.into_iter().map(|(low, high)| (low.into(), high.into())).collect();
+        }
+        Ok(())
+    }
+
+    fn take_in(&mut self, hashes: Vec<u128>, bounds: Bounds) -> Result<()> {
+        let count = self.hashes.len() + hashes.len();
+        if count / CHECK_EVERY > self.hashes.len() / CHECK_EVERY {
+            memory::check_keys(count as u64)?;
+        }
+        self.hashes.extend(hashes);
+        self.bounds =
+            Some(self.bounds.as_ref().map(|known| known.union(&bounds)).unwrap_or(bounds));
+        Ok(())
+    }
+
+    /// The hash of each row's key so far.
+    pub fn hashes(&self) -> &[u128] {
+        &self.hashes
+    }
+
+    /// The hashes that several rows have.
+    pub fn repeats(&mut self) -> BTreeSet<u128> {
+        sort_on_all_cores(&mut self.hashes);
+        self.hashes.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]).collect()
+    }
+
     /// The revision of the shape that it began with, or was last given rows in.
     pub fn revision(&self) -> u32 {
         self.shape.definition().revision
@@ -155,9 +184,7 @@ impl KeyCollector {
 
     /// Fails if two rows had the same key.
     pub fn finish(mut self) -> Result<Keys> {
-        self.hashes.sort_unstable();
-        let repeats: BTreeSet<_> =
-            self.hashes.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]).collect();
+        let repeats = self.repeats();
         if !repeats.is_empty() {
             let example = self.sample.as_ref().and_then(|batch| self.name_one(batch, &repeats));
             let (count, example) = (repeats.len(), example.unwrap_or_default());
@@ -170,7 +197,7 @@ impl KeyCollector {
 
     /// The keys, however many rows had each.
     pub fn distinct(mut self) -> Keys {
-        self.hashes.sort_unstable();
+        sort_on_all_cores(&mut self.hashes);
         self.hashes.dedup();
         let ends =
             |all: &Vec<(Value, Value)>| Some((all.first()?.0.clone(), all.last()?.1.clone()));

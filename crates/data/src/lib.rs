@@ -87,7 +87,7 @@ pub use stats::batch_bounds;
 pub use text::{as_text, from_text, loosened};
 pub use types::{arrow_type, leaf_type, widens};
 pub use value::{Cell, for_each, value_at};
-pub use work::{Task, compute, decode, is_decoding, parallelism};
+pub use work::{Task, compute, decode, is_decoding, parallelism, sort_on_all_cores};
 pub use write::{Folder, WriteOptions, Writer, slices, weight};
 
 use ledgerline_format::Error;

@@ -6,12 +6,15 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use ledgerline_format::{Error, Result};
+use rayon::ThreadPoolBuilder;
+use rayon::slice::ParallelSliceMut;
 use tokio::task::JoinHandle;
 
 use crate::memory::Allowance;
 
 /// Less work than this costs more to hand to a thread than to do.
 const INLINE_BYTES: u64 = 256 << 10;
+const SORTED_ALONE: usize = 1 << 20;
 /// A container may have all of a machine's cores and little of its memory.
 const MEMORY_PER_THREAD: u64 = 256 << 20;
 
@@ -58,6 +61,15 @@ pub async fn compute<T: Send + 'static>(
         return work();
     }
     tokio::task::spawn_blocking(work).await.map_err(stopped)?
+}
+
+/// Sorts, on every core if the items are many. The threads are its own, so that a fork loses none.
+pub fn sort_on_all_cores<T: Ord + Send>(items: &mut [T]) {
+    let threads = || ThreadPoolBuilder::new().num_threads(parallelism()).build().ok();
+    match (items.len() >= SORTED_ALONE).then(threads).flatten() {
+        Some(threads) => threads.install(|| items.par_sort_unstable()),
+        None => items.sort_unstable(),
+    }
 }
 
 thread_local! {

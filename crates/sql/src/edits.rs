@@ -82,7 +82,8 @@ pub async fn apply(
         Ok(())
     };
     let keeps_all = run.is_some() && redone.is_ok();
-    let mut room = if keeps_all { redo::room() } else { ROOM_FOR_LOOKUPS };
+    let mut room =
+        if keeps_all { redo::room(view.table().lake().memory_limit()) } else { ROOM_FOR_LOOKUPS };
     let source = match join.filter(|it| keeps_all || it.drops_the_rest && view.may_have_index()) {
         Some(join) => join.keep(&mut plan, shape, &mut room, engine).await?,
         None => Err(NotRedone::InsertsWithoutKey),

@@ -13,10 +13,11 @@ use datafusion::common::DFSchemaRef;
 use datafusion::logical_expr::{Cast, Expr, Join, JoinType, LogicalPlan};
 use datafusion::physical_plan::PhysicalExpr;
 use futures::future::try_join_all;
+use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline::{Located, NotRedone, Result, TableView};
 use ledgerline_data::memory::BATCH_ROWS;
 use ledgerline_data::{
-    KeyCollector, Keys, ROW_ID_COLUMN, Shape, Task, arrow_type, compute, key_hashes,
+    KeyCollector, Keys, ROW_ID_COLUMN, Shape, Task, arrow_type, compute, key_hashes, parallelism,
 };
 use ledgerline_expr::column_of;
 use ledgerline_format::{Field, RowId};
@@ -32,6 +33,8 @@ use crate::{failed, invalid, redo};
 pub const SOURCE: &str = "@source";
 /// The index is asked for no more keys than this.
 const MOST_LOOKUPS: usize = 1 << 20;
+/// Gathering a key takes as long as decoding so many bytes.
+const EFFORT_PER_KEY: u64 = 64;
 /// What is worth keeping for the index's sake alone.
 pub const ROOM_FOR_LOOKUPS: Room = Room { rows: MOST_LOOKUPS, bytes: 256 << 20 };
 
@@ -259,18 +262,24 @@ impl Keying {
 
     /// None if a row may give several.
     async fn keys(&self, rows: &[RecordBatch]) -> Result<Option<Keys>> {
-        let (this, rows) = (self.clone(), rows.to_vec());
-        compute(rows.iter().map(ledgerline_data::weight).sum(), move || {
-            let mut keys = KeyCollector::new(&this.shape)?;
-            for batch in &rows {
-                if this.is_vague(batch)? {
+        let of_batch = |batch: &RecordBatch| {
+            let (this, batch) = (self.clone(), batch.clone());
+            compute(batch.num_rows() as u64 * EFFORT_PER_KEY, move || {
+                let mut keys = KeyCollector::new(&this.shape)?;
+                if this.is_vague(&batch)? {
                     return Ok(None);
                 }
-                keys.add(&this.shape, &this.of(batch)?.0)?;
-            }
-            Ok(Some(keys.distinct()))
-        })
-        .await
+                keys.add(&this.shape, &this.of(&batch)?.0).map(|()| Some(keys))
+            })
+        };
+        let mut each =
+            stream::iter(Vec::from_iter(rows.iter().map(of_batch))).buffered(parallelism());
+        let mut all = KeyCollector::new(&self.shape)?;
+        while let Some(keys) = each.try_next().await? {
+            let Some(keys) = keys else { return Ok(None) };
+            all.join(keys)?;
+        }
+        compute(size_of_val(all.hashes()) as u64, move || Ok(Some(all.distinct()))).await
     }
 }
 

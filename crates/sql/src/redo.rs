@@ -25,8 +25,9 @@ use crate::{Answer, failed, invalid};
 const MEMORY_SHARE: u64 = 8;
 
 /// How much of its sources a statement keeps, so that it can be redone.
-pub fn room() -> Room {
-    let bytes = usize::try_from(Allowance::now().limit() / MEMORY_SHARE).unwrap_or(usize::MAX);
+pub fn room(memory_limit: Option<u64>) -> Room {
+    let bytes = usize::try_from(Allowance::now().within(memory_limit).limit() / MEMORY_SHARE)
+        .unwrap_or(usize::MAX);
     Room { rows: bytes / 128, bytes }
 }
 

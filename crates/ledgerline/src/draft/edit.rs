@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_commit::Edit;
-use ledgerline_data::Reader;
+use ledgerline_data::{Reader, sort_on_all_cores};
 use ledgerline_format::{Attached, Basis, Change, DataFile, Filter, IdSet, KeySet};
 
 use super::Draft;
@@ -56,7 +56,9 @@ impl Draft {
         let Some(change) = effect.change()? else { return Ok(None) };
         let (is_append, is_by_key) =
             (change.operation == Operation::Append, change.by_key.is_some());
-        let keys = KeySet::from_iter(conditions.claims.iter().copied());
+        let mut claims = conditions.claims.clone();
+        sort_on_all_cores(&mut claims);
+        let keys = KeySet::from_iter(claims);
         let claims_taken = conditions.claims_taken && !effect.taken.is_empty();
         // Of a write that does anything but append, the rows must all be claimed or listed.
         let is_listed = is_append || conditions.replaces.is_empty() && (is_by_key || claims_taken);

@@ -11,11 +11,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use arrow::array::RecordBatch;
 use futures::future::OptionFuture;
 use futures::stream::BoxStream;
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use ledgerline_data::{
-    Assignments, Keys, Predicate, ROW_ID_COLUMN, Reader, batch_bounds, gather_ids, key_hashes,
-    row_ids,
+    Assignments, Keys, Predicate, ROW_ID_COLUMN, Reader, Shape, batch_bounds, gather_ids,
+    key_hashes, row_ids,
 };
 use ledgerline_format::{Bounds, FileId, Filter, IdSet, KeySet, RowId};
 
@@ -56,22 +56,24 @@ impl Removals {
         Self { view: view.clone(), candidates, ids, bounds, keys, most_keys: MOST_CLAIMS }
     }
 
-    /// Notes the ids and keys of some rows.
-    fn gather(&mut self, rows: &RecordBatch) {
-        gather_ids(&mut self.ids, rows);
-        let shape = self.view.shape();
+    /// Notes the keys of some rows, unless those are missing.
+    fn gather_keys(&mut self, rows: &RecordBatch, hashes: impl FnOnce() -> Option<Vec<u128>>) {
         let keys = self.keys.take().filter(|keys| (keys.len() as u64) < self.most_keys);
         self.keys = keys.and_then(|mut keys| {
-            let hashes = key_hashes(shape, &shape.conform_key(rows).ok()?).ok()?;
-            keys.extend(hashes.into_iter().zip(row_ids(rows)));
+            keys.extend(hashes()?.into_iter().zip(row_ids(rows)));
             Some(keys)
         });
     }
 
-    /// Their bounds are their own in the columns that were read, and their file's in the rest.
     fn add(&mut self, file: FileId, rows: &RecordBatch) {
-        self.gather(rows);
-        let read = batch_bounds(self.view.shape(), rows);
+        let shape = &self.view.shape().clone();
+        gather_ids(&mut self.ids, rows);
+        self.gather_keys(rows, || hashes_of(shape, rows).ok());
+        self.bound(file, &batch_bounds(shape, rows));
+    }
+
+    /// Rows' bounds are their own in the columns that were `read`, and their file's in the rest.
+    fn bound(&mut self, file: FileId, read: &Bounds) {
         let mut bounds = self.candidates.get(&file).cloned().unwrap_or_default();
         for column in &mut bounds.0 {
             if let Some(narrower) = read.get(column.column) {
@@ -125,6 +127,10 @@ impl Removals {
         }
         Ok(whole)
     }
+}
+
+fn hashes_of(shape: &Shape, rows: &RecordBatch) -> Result<Vec<u128>> {
+    key_hashes(shape, &shape.conform_key(rows)?)
 }
 
 /// How many rows lie in the files of a plan that match as a whole.
@@ -212,10 +218,10 @@ impl Draft {
         let editor = self.editor(&whole, Operation::Update, assignments.sets_key());
         let (plan, mut editor) = futures::try_join!(search(&view, predicate), editor)?;
         editor.among(&view, &plan);
-        let mut batches = view.read_by_file(reader, plan);
-        while let Some((file, batch)) = batches.try_next().await? {
-            editor.add(Some(file), Edit::of_rows(batch, Some(assignments))?).await?;
-        }
+        let edits = view.read_by_file(reader, plan).map(|found| {
+            found.and_then(|(file, rows)| Ok((Some(file), Edit::of_rows(rows, Some(assignments))?)))
+        });
+        editor.add_by_file(edits.boxed()).await?;
         self.take_in(editor.finish().await?, Operation::Update, named_keys(&view, predicate))
             .await?;
         self.conditions.searched.extend(unclaimed(&view, predicate));

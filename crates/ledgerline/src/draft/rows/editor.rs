@@ -2,15 +2,21 @@
 
 use arrow::array::{AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
-use futures::TryStreamExt;
 use futures::stream::BoxStream;
-use ledgerline_data::{RowOrder, Writer, batch_bounds, key_hashes, slices};
-use ledgerline_format::{Bounds, Cause, DataFile, IdSet, RowId};
+use futures::{StreamExt, TryStreamExt};
+use ledgerline_data::{
+    RowOrder, Shape, Writer, batch_bounds, compute, key_hashes, row_ids, slices,
+};
+use ledgerline_format::{Bounds, Cause, DataFile, FileId, IdSet, RowId};
 
-use super::Removals;
 use super::unique::Rekeying;
+use super::{Removals, hashes_of};
 use crate::draft::Draft;
-use crate::{Edit, Operation, Plan, Result, TableView, invalid};
+use crate::{Edit, Operation, Plan, Result, TableView, invalid, set_of};
+
+const EDITS_AT_ONCE: usize = 8;
+/// A row's keys take as long as decoding so many bytes.
+const EFFORT_PER_ROW: u64 = 64;
 
 /// Takes in [`Edit`]s, and changes no draft.
 pub struct Editor {
@@ -33,6 +39,35 @@ pub struct Edited {
     /// Why each row of those files was written, if they were followed.
     pub(super) causes: Option<Vec<Cause>>,
     pub(super) inserted: u64,
+}
+
+/// An edit, with all that can be worked out from it alone, and so on any core.
+struct Digest {
+    edit: Edit,
+    /// Of the rows that go.
+    ids: IdSet,
+    /// Their keys, if they came with them.
+    taken: Option<Vec<u128>>,
+    bounds: Bounds,
+    /// The rows to write, in the table's shape.
+    added: Vec<RecordBatch>,
+    rekeying: Option<Rekeying>,
+}
+
+impl Digest {
+    fn of(shape: &Shape, edit: Edit, counts_keys: bool) -> Result<Self> {
+        let added = edit.added.iter().flat_map(slices).map(|rows| shape.conform(&rows));
+        let added = added.collect::<Result<Vec<_>>>()?;
+        let taken = match edit.removed.num_rows() > 0 && !shape.definition().key.is_empty() {
+            true => hashes_of(shape, &edit.removed),
+            false => Ok(Vec::new()),
+        };
+        let rekeying =
+            counts_keys.then(|| Rekeying::of(shape, taken.clone()?, &added)).transpose()?;
+        let bounds = batch_bounds(shape, &edit.removed);
+        let ids = set_of(row_ids(&edit.removed).collect());
+        Ok(Self { edit, ids, taken: taken.ok(), bounds, added, rekeying })
+    }
 }
 
 impl Editor {
@@ -62,41 +97,56 @@ impl Editor {
         self.edited.removals.candidates = Removals::among(view, plan).candidates;
     }
 
-    pub async fn add_all(&mut self, mut edits: BoxStream<'_, Result<Edit>>) -> Result<()> {
-        while let Some(edit) = edits.try_next().await? {
-            self.add(None, edit).await?;
+    pub async fn add_all(&mut self, edits: BoxStream<'_, Result<Edit>>) -> Result<()> {
+        self.add_by_file(edits.map_ok(|edit| (None, edit)).boxed()).await
+    }
+
+    /// Each comes with the file in which the rows that go lie, if that is known.
+    pub(super) async fn add_by_file(
+        &mut self,
+        edits: BoxStream<'_, Result<(Option<FileId>, Edit)>>,
+    ) -> Result<()> {
+        let (shape, counts_keys) =
+            (self.edited.removals.view.shape().clone(), self.edited.keys.is_some());
+        let digest = move |(file, edit): (Option<FileId>, Edit)| {
+            let (shape, added) =
+                (shape.clone(), edit.added.as_ref().map_or(0, RecordBatch::num_rows));
+            let effort = (edit.removed.num_rows() + added) as u64 * EFFORT_PER_ROW;
+            compute(effort, move || Ok((file, Digest::of(&shape, edit, counts_keys)?)))
+        };
+        let mut digests = edits.map_ok(digest).try_buffered(EDITS_AT_ONCE).boxed();
+        while let Some((file, digest)) = digests.try_next().await? {
+            self.add(file, digest).await?;
         }
         Ok(())
     }
 
-    /// `file` is where the rows that go lie, if that is known.
-    pub(super) async fn add(&mut self, file: Option<u64>, edit: Edit) -> Result<()> {
+    async fn add(&mut self, file: Option<FileId>, digest: Digest) -> Result<()> {
+        let Digest { edit, ids, taken, bounds, added, rekeying } = digest;
         let Edited { removals, keys, inserted, .. } = &mut self.edited;
-        let shape = &removals.view.shape().clone();
         if edit.removed.num_rows() > 0 {
+            removals.ids |= ids;
+            removals.gather_keys(&edit.removed, || taken);
             match file {
-                Some(file) => removals.add(file, &edit.removed),
-                None => {
-                    // Each batch stands for a file.
-                    removals.gather(&edit.removed);
-                    removals.bounds.insert(self.named, batch_bounds(shape, &edit.removed));
-                }
+                Some(file) => removals.bound(file, &bounds),
+                // Each batch stands for a file.
+                None => drop(removals.bounds.insert(self.named, bounds)),
             }
-            keys.iter_mut().try_for_each(|keys| keys.take(shape, &edit.removed))?;
             self.named += edit.removed.num_rows() as u64;
         }
         if self.named > removals.ids.len() && self.operation != Operation::Delete {
             return Err(invalid("a row would be changed twice: it matches several rows"));
         }
         *inserted += edit.inserted;
+        let hashes = rekeying.as_ref().map(|it| it.collector.hashes().to_vec());
+        keys.iter_mut().zip(rekeying).try_for_each(|(keys, more)| keys.join(more))?;
         let mut first = 0;
-        for added in edit.added.iter().flat_map(slices) {
-            let added = shape.conform(&added)?;
-            self.edited.keys.iter_mut().try_for_each(|keys| keys.write(shape, &added))?;
+        for added in added {
             let ids = edit.replaced.as_ref().and_then(|ids| ids.as_primitive_opt::<Int64Type>());
             let ids = ids.filter(|ids| ids.len() >= first + added.num_rows());
             let replaced = ids.map(|ids| ids.slice(first, added.num_rows()));
-            self.note_causes(replaced.as_ref(), edit.inserted, &added)?;
+            let known = hashes.as_ref().map(|all| &all[first..first + added.num_rows()]);
+            self.note_causes(replaced.as_ref(), edit.inserted, &added, known)?;
             if self.edited.causes.is_none() {
                 self.writer.forget_order();
                 self.order = RowOrder::default();
@@ -114,6 +164,7 @@ impl Editor {
         replaced: Option<&Int64Array>,
         inserted: u64,
         added: &RecordBatch,
+        hashes: Option<&[u128]>,
     ) -> Result<()> {
         let Some(causes) = &mut self.edited.causes else { return Ok(()) };
         let Some(replaced) = replaced.filter(|_| self.written < self.most_causes) else {
@@ -121,7 +172,11 @@ impl Editor {
             return Ok(());
         };
         let shape = self.edited.removals.view.shape();
-        let keys = if inserted > 0 { key_hashes(shape, added)? } else { Vec::new() };
+        let keys = match hashes {
+            _ if inserted == 0 => Vec::new(),
+            Some(hashes) => hashes.to_vec(),
+            None => key_hashes(shape, added)?,
+        };
         for (row, id) in replaced.iter().enumerate() {
             let insert = || keys.get(row).copied().map(Cause::Key);
             let cause = id.map(|id| Cause::Row(id.cast_unsigned())).or_else(insert);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use futures::TryStreamExt;
 use itertools::{EitherOrBoth, Itertools};
-use ledgerline_data::{KeyCollector, Keys, Reader, Shape, key_hashes, key_text};
+use ledgerline_data::{KeyCollector, Keys, Reader, Shape, key_text, sort_on_all_cores};
 
 use crate::draft::Draft;
 use crate::{Error, Located, Operation, Result, TableView, invalid};
@@ -24,10 +24,13 @@ impl Draft {
 }
 
 /// The keys of the rows that one write takes away, and of those that it writes.
+///
+/// Most rows are written back under their own keys. Those pairs are left out as they come.
 pub(super) struct Rekeying {
     taken: Vec<u128>,
     written: Vec<u128>,
-    collector: KeyCollector,
+    /// All the keys written.
+    pub collector: KeyCollector,
     /// What the write has already learnt of some keys.
     pub located: Option<Arc<Located>>,
 }
@@ -38,14 +41,29 @@ impl Rekeying {
         Ok(Self { taken, written, collector: KeyCollector::new(shape)?, located })
     }
 
-    pub fn take(&mut self, shape: &Shape, rows: &RecordBatch) -> Result<()> {
-        self.taken.extend(key_hashes(shape, &shape.conform_key(rows)?)?);
-        Ok(())
+    /// Of one edit, given the keys of the rows that it takes away.
+    pub fn of(shape: &Shape, mut taken: Vec<u128>, added: &[RecordBatch]) -> Result<Self> {
+        let mut keys = Self::new(shape)?;
+        added.iter().try_for_each(|rows| keys.collector.add(shape, rows))?;
+        let mut written = keys.collector.hashes().to_vec();
+        if written != taken {
+            written.sort_unstable();
+            taken.sort_unstable();
+        }
+        for pair in written.into_iter().merge_join_by(taken, u128::cmp) {
+            match pair {
+                EitherOrBoth::Left(key) => keys.written.push(key),
+                EitherOrBoth::Right(key) => keys.taken.push(key),
+                EitherOrBoth::Both(..) => {}
+            }
+        }
+        Ok(keys)
     }
 
-    pub fn write(&mut self, shape: &Shape, rows: &RecordBatch) -> Result<()> {
-        self.written.extend(key_hashes(shape, rows)?);
-        self.collector.add(shape, rows)
+    pub fn join(&mut self, other: Self) -> Result<()> {
+        self.taken.extend(other.taken);
+        self.written.extend(other.written);
+        self.collector.join(other.collector)
     }
 
     /// The keys written. Fails if the write adds a row to a key that then has several.
@@ -62,14 +80,17 @@ impl Rekeying {
 
     /// The keys that get a row and lose none, ascending. Fails if any other gets more than it loses.
     pub fn gained(&mut self, shape: &Shape) -> Result<Vec<u128>> {
-        gained(shape, &mut self.written, &mut self.taken)
+        let (new, repeats) =
+            (gained(shape, &mut self.written, &mut self.taken)?, self.collector.repeats());
+        // A key that was also in a pair has got two rows for one.
+        if new.iter().any(|key| repeats.contains(key)) { Err(doubled(shape)) } else { Ok(new) }
     }
 }
 
 /// As [`Rekeying::gained`]. It sorts both lists.
 pub(super) fn gained(shape: &Shape, written: &mut [u128], taken: &mut [u128]) -> Result<Vec<u128>> {
-    taken.sort_unstable();
-    written.sort_unstable();
+    sort_on_all_cores(taken);
+    sort_on_all_cores(written);
     let [written, taken] = [&*written, &*taken].map(|it| it.iter().dedup_with_count());
     let mut new = Vec::new();
     for counts in written.merge_join_by(taken, |a, b| a.1.cmp(b.1)) {
@@ -77,16 +98,17 @@ pub(super) fn gained(shape: &Shape, written: &mut [u128], taken: &mut [u128]) ->
             EitherOrBoth::Left((1, key)) => new.push(*key),
             EitherOrBoth::Both((written, _), (taken, _)) if written <= taken => {}
             EitherOrBoth::Right(_) => {}
-            _ => {
-                let key = shape.key_names().join(", ");
-                return Err(invalid(format!(
-                    "duplicate key: this would give several rows the same {key}, so write \
-                         one row for each key"
-                )));
-            }
+            _ => return Err(doubled(shape)),
         }
     }
     Ok(new)
+}
+
+fn doubled(shape: &Shape) -> Error {
+    let key = shape.key_names().join(", ");
+    invalid(format!(
+        "duplicate key: this would give several rows the same {key}, so write one row for each key"
+    ))
 }
 
 /// To look for keys is to read them, since an append claims none. But an insert guards those that
