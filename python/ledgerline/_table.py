@@ -91,10 +91,23 @@ class Table(RowWrites[Commit]):
         limit = sys.maxsize if limit is None else _convert.whole("limit", limit)
         return [HistoryEntry._of(entry) for entry in json.loads(self._handle.history(limit))]
 
-    def changes(self, after: int, through: int | None = None) -> Changes:
-        """The rows added and removed after one version, through another or the latest."""
+    def changes(
+        self,
+        after: int,
+        through: int | None = None,
+        *,
+        old_rows: bool = True,
+        columns: Iterable[str] | None = None,
+    ) -> Changes:
+        """The rows added and removed after one version, through another or the latest.
+
+        An old row costs a page of each of its columns. With `columns` it gives only those and the
+        key's. Without `old_rows` a change by key comes as in `subscribe`, and reads no older file.
+        """
+        columns = None if columns is None else _convert.names(columns)
         through = None if through is None else _convert.whole("through", through)
-        return Changes(self._lake, self._handle.changes(_convert.whole("after", after), through))
+        after = _convert.whole("after", after)
+        return Changes(self._lake, self._handle.changes(after, through, old_rows, columns))
 
     def subscribe(
         self,

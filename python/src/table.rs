@@ -40,8 +40,19 @@ impl Table {
         json(run(py, self.0.get()?.history(limit))?)
     }
 
-    fn changes(&self, py: Python<'_>, after: u64, through: Option<u64>) -> PyResult<Source> {
-        run(py, self.0.get()?.changes(after, through)).map(Source::from)
+    fn changes(
+        &self,
+        py: Python<'_>,
+        after: u64,
+        through: Option<u64>,
+        old_rows: bool,
+        columns: Option<Vec<String>>,
+    ) -> PyResult<Source> {
+        let table = self.0.get()?;
+        run(py, async {
+            let changes = table.changes(after, through).await?.with_old_rows(old_rows);
+            columns.iter().try_fold(changes, |all, columns| all.select(columns)).map(Source::from)
+        })
     }
 
     fn labelled(&self, labels: Labels) -> PyResult<Self> {

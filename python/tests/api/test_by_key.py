@@ -198,3 +198,22 @@ def test_bad_input_changes_nothing(lake, write, words):
     with pytest.raises(ll.InvalidInputError, match=words):
         write(table)
     assert table.version() == 1
+
+
+def test_changes_come_with_only_some_columns_or_without_old_rows():
+    rows = pa.table({"id": [1, 2], "kg": [1, 2], "note": ["a", "b"]})
+    table = ll.open("memory://").create_table("t", rows.schema, key=["id"])
+    version = table.append(rows).version
+    table.upsert({"id": [1], "kg": [5], "note": ["c"]})
+    table.delete(keys={"id": [2]})
+
+    def changes(**options):
+        found = table.changes(version, **options).to_arrow()
+        return [tuple(row.values())[:-2] for row in found.to_pylist()]
+
+    updated = [(1, 1, "update_preimage"), (1, 5, "update_postimage")]
+    assert changes(columns=["kg"]) == [*updated, (2, 2, "delete")]
+    assert changes(old_rows=False) == [(1, 5, "c", "upsert"), (2, None, None, "delete")]
+    assert changes(old_rows=False, columns=[]) == [(1, "upsert"), (2, "delete")]
+    with pytest.raises(ll.InvalidInputError, match="no column"):
+        changes(columns=["kgs"])

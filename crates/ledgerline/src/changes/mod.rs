@@ -163,6 +163,15 @@ impl Changes {
         Ok(Some(Self { commits: Some(commits.into()), reverts, changed, ..changes }))
     }
 
+    /// With only these columns and the key's. An old row costs a page of each column that it has.
+    pub fn select(self, columns: &[String]) -> Result<Self> {
+        let is_missing = |name: &&String| self.shape.schema().field_with_name(name).is_err();
+        match columns.iter().find(is_missing) {
+            Some(name) => Err(invalid(format!("there is no column {name:?}"))),
+            None => Ok(self.narrowed_to(Some(columns))),
+        }
+    }
+
     /// With only those of the `listed` columns that it has, and the key's.
     pub(crate) fn narrowed_to(self, listed: Option<&[String]>) -> Self {
         let Some(listed) = listed else { return self };
