@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::RecordBatch;
-use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use itertools::Itertools;
@@ -222,8 +221,8 @@ impl Draft {
             found.and_then(|(file, rows)| Ok((Some(file), Edit::of_rows(rows, Some(assignments))?)))
         });
         editor.add_by_file(edits.boxed()).await?;
-        self.take_in(editor.finish().await?, Operation::Update, named_keys(&view, predicate))
-            .await?;
+        let (edited, written) = editor.finish_unique(None).await?;
+        self.take_in(edited, written, Operation::Update, named_keys(&view, predicate));
         self.conditions.searched.extend(unclaimed(&view, predicate));
         Ok(())
     }
@@ -291,11 +290,10 @@ impl Draft {
         how.alone.into_iter().for_each(|alone| self.stand_alone(alone));
         let mut editor = self.editor(&view, how.operation, how.claims_keys).await?;
         editor.add_all(edits).await?;
-        let mut edited = editor.finish().await?;
+        let (mut edited, written) = editor.finish_unique(how.located.clone()).await?;
         if how.operation == Operation::Merge && view.may_have_index() {
             edited.removals.bound_by_files(how.located.as_deref()).boxed().await?;
         }
-        edited.keys.iter_mut().for_each(|keys| keys.located.clone_from(&how.located));
         let (ids, inserts) = (&edited.removals.ids, edited.inserted > 0);
         if [&self.effect.overlay.killed, &self.effect.removed_live]
             .iter()
@@ -304,7 +302,7 @@ impl Draft {
             return Err(invalid("another write of this transaction changed these rows meanwhile"));
         }
         let affected = ids.len() + edited.inserted;
-        let written = self.take_in(edited, how.operation, how.named_keys).await?;
+        let written = self.take_in(edited, written, how.operation, how.named_keys);
         // Rows outside what it has read may have the keys that it inserts.
         if how.operation == Operation::Append || how.reads.is_some() && inserts {
             written.into_iter().for_each(|keys| self.conditions.guard(keys, view.version()));
@@ -332,15 +330,14 @@ impl Draft {
     }
 
     /// Makes some edits a write of the draft. Gives the keys that they wrote, if those were counted.
-    async fn take_in(
+    fn take_in(
         &mut self,
-        Edited { removals, keys, files, causes, inserted }: Edited,
+        Edited { removals, files, causes, inserted, .. }: Edited,
+        written: Option<Keys>,
         operation: Operation,
         named: Named,
-    ) -> Result<Option<Arc<Keys>>> {
-        let view = self.view().await?;
-        let written = OptionFuture::from(keys.map(|keys| keys.finish(&view, operation).boxed()));
-        let written = written.await.transpose()?.map(Arc::new);
+    ) -> Option<Arc<Keys>> {
+        let written = written.map(Arc::new);
         if self.alone.is_some()
             && (inserted > 0 || self.alone.iter().any(|it| it.statement.is_err()))
         {
@@ -351,7 +348,7 @@ impl Draft {
         self.claim(named);
         self.trail.iter_mut().zip([causes]).for_each(|(trail, causes)| trail.causes = causes);
         self.record(operation, files);
-        Ok(written)
+        written
     }
 
     fn claim(&mut self, named: Named) {

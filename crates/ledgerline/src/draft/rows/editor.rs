@@ -1,18 +1,21 @@
 //! Writing the rows that take the place of others.
 
+use std::sync::Arc;
+
 use arrow::array::{AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
+use futures::future::{BoxFuture, try_join};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use ledgerline_data::{
-    RowOrder, Shape, Writer, batch_bounds, compute, key_hashes, row_ids, slices,
+    Keys, RowOrder, Shape, Writer, batch_bounds, compute, key_hashes, row_ids, slices,
 };
 use ledgerline_format::{Bounds, Cause, DataFile, FileId, IdSet, RowId};
 
 use super::unique::Rekeying;
 use super::{Removals, hashes_of};
 use crate::draft::Draft;
-use crate::{Edit, Operation, Plan, Result, TableView, invalid, set_of};
+use crate::{Edit, Located, Operation, Plan, Result, TableView, invalid, set_of};
 
 const EDITS_AT_ONCE: usize = 8;
 /// A row's keys take as long as decoding so many bytes.
@@ -183,6 +186,21 @@ impl Editor {
             causes.push(cause.ok_or_else(|| invalid("an edit has not counted its inserts"))?);
         }
         Ok(())
+    }
+
+    /// Finishes, and meanwhile looks whether a key would be in two rows. Gives the keys written, if
+    /// those were counted.
+    pub(super) fn finish_unique(
+        mut self,
+        located: Option<Arc<Located>>,
+    ) -> BoxFuture<'static, Result<(Edited, Option<Keys>)>> {
+        let (view, keys) = (self.edited.removals.view.clone(), self.edited.keys.take());
+        let how = self.operation;
+        let written = async move {
+            let Some(keys) = keys else { return Ok(None) };
+            keys.finish(&view, how, located).await.map(Some)
+        };
+        Box::pin(try_join(self.finish(), written))
     }
 
     pub async fn finish(self) -> Result<Edited> {

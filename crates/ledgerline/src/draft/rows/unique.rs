@@ -31,14 +31,11 @@ pub(super) struct Rekeying {
     written: Vec<u128>,
     /// All the keys written.
     pub collector: KeyCollector,
-    /// What the write has already learnt of some keys.
-    pub located: Option<Arc<Located>>,
 }
 
 impl Rekeying {
     pub fn new(shape: &Shape) -> Result<Self> {
-        let (taken, written, located) = Default::default();
-        Ok(Self { taken, written, collector: KeyCollector::new(shape)?, located })
+        Ok(Self { taken: Vec::new(), written: Vec::new(), collector: KeyCollector::new(shape)? })
     }
 
     /// Of one edit, given the keys of the rows that it takes away.
@@ -68,9 +65,15 @@ impl Rekeying {
 
     /// The keys written. Fails if the write adds a row to a key that then has several.
     /// So keys may be swapped, and rows that appends have given one key may still be changed.
-    pub async fn finish(mut self, view: &TableView, how: Operation) -> Result<Keys> {
+    /// It does not look again for the keys that were `located`.
+    pub async fn finish(
+        mut self,
+        view: &TableView,
+        how: Operation,
+        located: Option<Arc<Located>>,
+    ) -> Result<Keys> {
         let (mut new, keys) = (self.gained(view.shape())?, self.collector.distinct());
-        if let Some(located) = self.located.filter(|_| !new.is_empty()) {
+        if let Some(located) = located.filter(|_| !new.is_empty()) {
             view.note_read(keys.filter());
             located.retain_unsure(view, &mut new);
         }
