@@ -1,7 +1,7 @@
 """A maintainer that meets a backlog keeps within its memory."""
 
-import os
 import subprocess
+import sys
 
 import ledgerline as ll
 import numpy as np
@@ -11,6 +11,11 @@ from conftest import command
 
 GIB = 1 << 30
 FILES, ROWS = 7, 1_200_000
+# A child's peak starts at its parent's size, so a small parent runs it and prints that, in KiB.
+MEASURED = (
+    "import resource, subprocess, sys; subprocess.run(sys.argv[1:], check=True);"
+    "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"
+)
 
 
 @pytest.mark.parametrize(
@@ -25,9 +30,8 @@ def test_it_compacts_eight_tables_within_a_limit(tmp_path, before, after):
     for table in tables * FILES:
         table.append(rows)
     words = [*before, command(), "--lake", tmp_path, "maintain", "--once", *after]
-    _, status, usage = os.wait4(subprocess.Popen(words).pid, 0)
-    assert status == 0
-    assert usage.ru_maxrss << 10 < GIB
+    printed = subprocess.check_output([sys.executable, "-c", MEASURED, *words])
+    assert int(printed.split()[-1]) << 10 < GIB
     for table in tables:
         assert table.history(1)[0].operation == "compact"
         assert table.scan().count() == FILES * ROWS
