@@ -33,3 +33,16 @@ can be written until the old version expires, and lasts two more days and a vacu
 
 No request is added to a commit. A run with removals is rewritten up to twice a day, and for every pin, so a pin of a large table that is being compacted writes more than it did.
 A write that began before a scrubbed checkpoint checks that stretch by the log.
+
+## A table chooses its age
+
+One dead row had its file rewritten once that was 28 days old. Scattered updates touch every file, so by arithmetic a lake of 6 PB would be rewritten every month: 2.5 GB/s, and 13 PB of replaced files in 62 days of retention.
+
+| Option | |
+|---|---|
+| **A property, `erasure-age`** | Chosen. It is no change of format: a release that ignores it only erases sooner. The default keeps the promise above |
+| Deletes ask for erasure, and updates do not | Not built. The set of dead rows does not say why each died, so it takes a second set in the manifest. An update can also be what removes a secret |
+| A longer default | It would break a promise without anyone's asking |
+
+With `never`, a file is rewritten when a fifth of it is dead. At 0.1% a month that is after 17 years. A test deletes one row in a hundred each month for 20 months under a maintainer, which writes nothing until the last.
+My first version also made the search of a large table rarer with the age. That search is what finds its worn files, so it still comes at least every 42 hours.

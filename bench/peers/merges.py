@@ -111,7 +111,7 @@ def merge(folder: str, limit: str) -> None:
         f"{len(os.sched_getaffinity(0))} cores, limit {limit}: {wall:.1f} s, {held:.1f} GB,",
         f"{work:.1f} s of processor, {time.thread_time() - own:.1f} on the caller's thread",
     )
-    new = f"sum(v) FILTER (id >= {LARGE_ROWS // 10}) - (SELECT sum(v) FROM s)"
+    new = f"sum(v) FILTER (WHERE id >= {LARGE_ROWS // 10}) - (SELECT sum(v) FROM s)"
     found = lake.sql(f"SELECT count(*) AS n, {new} AS off FROM t").to_arrow().to_pylist()
     assert found == [{"n": LARGE_ROWS * 11 // 10, "off": 0}]
 
