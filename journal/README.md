@@ -77,7 +77,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [rows-of-one-key.md](rows-of-one-key.md): four fixes that kept the order of a doubled key's rows, and the refusal that replaced them.
 - [values-with-no-type.md](values-with-no-type.md): new columns that hold only nulls or empty lists, and other ordinary input that was refused.
 - [key-index.md](key-index.md): one row from fifty million in a few requests, by an index that names files and not versions.
-- [merges.md](merges.md): inserts and merges that read no old row, a large merge on all cores, and why old rows are still dear.
+- [merges.md](merges.md): inserts and merges that read no old row, a large merge on more cores, and why old rows are still dear.
 - [upkeep.md](upkeep.md): why resolves took nine seconds, what scans pay beside a stream, and where a maintainer still fell behind.
 - [ids-in-hindsight.md](ids-in-hindsight.md): how a resolve serves the versions before it, so that scans beside a stream read no keys.
 - [sharded-resolves.md](sharded-resolves.md): a design, built and set aside, in which several maintainers resolve one table from maps of keys on disk.

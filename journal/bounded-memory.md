@@ -32,6 +32,25 @@ The weight is an estimate, and a log that is in use is never forgotten. The lake
 The relay was level from its second minute. The maintainer still crept up, probably by its task for each table that it has met.
 Builds and tests shared the machine, at a load that reached 170 on 32 cores, so these runs do not tell how much of the longer waits the budget causes.
 
+## A maintainer with a backlog
+
+Eight tables each had seven files of 19 MB to merge. Under `prlimit --data` of 1 GiB a maintainer died within 2 s at every start, and with `--memory-limit 1GB` it reached 2.6 GB.
+Its limits were counts: eight tables, two jobs each, and a row group for every core in each job.
+
+Now a job is cut to fit a budget, and waits for its whole share before it reserves any file. Taking memory piece by piece, as SQL does, was not built: a job cannot spill a file that it is writing, so jobs could wait for each other for ever.
+
+| `maintain --once`, one run each on a busy machine | Peak with `--memory-limit 1GiB` | Under `prlimit` | Processor |
+|---|--:|---|--:|
+| The budget alone | 1,029 MB | Died | 8.4 s |
+| And four worker threads | 836 MB | Just lived | 9.0 s |
+| Or mimalloc frees at once | 370 MB | Died | 12.1 s |
+| **Thirteen threads in all, and it frees after 10 ms** | **439 MB** | **Lived, at 570 MB of data** | 9.7 s |
+
+I expected the budget to be the whole fix. But the allocator kept what was freed for a second, which was twice what was in use, and a limit on data also counts each of a hundred threads' stacks and pages.
+So with under 8 GiB the commands `maintain` and `compact` take both measures. The price is that files come out shorter under 3 GiB, and a sixth more processor time.
+
+A real container was not tried: its limit is read by the same code that SQL uses. Nor were sorts, keys or long texts under this limit. The logs that a maintainer keeps and a table's dead ids are outside the budget.
+
 ## What is still kept for good
 
 - **`State.kept`** has a position for each holder that has died. A holder may only be paused, and that position is what makes its claim fail, so to drop it would rest safety on a clock. No committer holds once there are 1,024, and each segment then costs a read of the floor.

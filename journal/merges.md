@@ -49,12 +49,23 @@ The upload now runs beside the lookups, which the table above does not include. 
 
 ## A large merge
 
-LARGE
+The input is 30 million rows of 12 bytes, merged into as many in a folder, with a tenth of the keys new and in no order. A profile put over half of the processor time on the caller's thread.
+It hashed each key four times, and sorted three lists of them. Each batch is now hashed, bounded and shaped on any core. A row that is written back under its own key cancels there, so only one list is left to sort, and that is sorted on all cores.
+
+| Four cores of the busy machine, `memory_limit="4GB"`, one run each | Seconds | Processor | Peak |
+|---|--:|--:|--:|
+| Before | 40.5 | 34.6 s | 2.2 GB |
+| After, with `sql` only lightly optimised | 20.6 | 31.8 s | 2.0 GB |
+
+The load fell from about 145 to 90 between them, so the waits prove little. **Three times the speed on four cores was not shown.** At 2 million rows the caller's thread still has 0.7 s of 2.7, which allows 2.3 times at most.
+By reading, what is left there is gathering the hashes, and copying, encoding and packing the claims. The next step is to cut the keys into shards, each with its own claims.
+
+The memory was never the join's alone. A statement keeps its source and each row's cause so that it can be redone, as far as the process's memory allows, and that ignored `memory_limit`. Keeping the source now goes by it. One that does not fit is not redone.
 
 ## Changes
 
 An old row costs a page of 64 KiB and often a dictionary in each column, and 1,000 scattered rows touch most pages. No better lookup mends that: the index was a quarter of the bytes, and that quarter is gone.
-`changes` now takes `columns` and `old_rows`, which read only what the caller uses. CHANGES
+`changes` now takes `columns` and `old_rows`, which read only what the caller uses. On 300,000 rows the changes of 1,000 keys read 34 MB, those of one column 19, and those with no old rows 0.3.
 
 To give whole old rows for 2 MB, someone must have stored them. **That was not built.** The resolver would pay these same 370 MB for each 1,000 keys, and a heavy stream would have it read the whole table at every resolve.
 The stored rows would also be one more thing for cleanup, erasure, backups and repair to know. It suits a table with few changes and several consumers.
