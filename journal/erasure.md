@@ -45,4 +45,4 @@ One dead row had its file rewritten once that was 28 days old. Scattered updates
 | A longer default | It would break a promise without anyone's asking |
 
 With `never`, a file is rewritten when a fifth of it is dead. At 0.1% a month that is after 17 years. A test deletes one row in a hundred each month for 20 months under a maintainer, which writes nothing until the last.
-My first version also made the search of a large table rarer with the age. That search is what finds its worn files, so it still comes at least every 42 hours.
+The search of a large table for old files also finds its worn ones. So whatever the age, it comes at least every 42 hours.
