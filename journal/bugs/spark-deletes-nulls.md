@@ -1,5 +1,7 @@
 # Spark's `DELETE` by `<>` took the rows with a null
 
+**Open.** Only on a table that sets `ledgerline.skip-beside-nulls`, where Spark does as it does on any table of Iceberg's.
+
 **Showed.** Through the catalog, `DELETE FROM t WHERE v <> 5` also deleted rows whose `v` was null. So did `NOT LIKE 'a%'`. `NOT IN`, `>` and `IS NULL` were right, as was every `SELECT`.
 It took a file with only nulls in that column, which earlier releases show too, or one with nulls and values whose bounds leave out 5. Those had just gained their statistics.
 On a table with buckets, PyIceberg's `scan("v != 5").count()` counted the nulls too.
