@@ -124,6 +124,11 @@ impl Reader {
         Ok(reader.sifting(tested, test))
     }
 
+    /// Whether it reads all the key's columns, to give them or to test them.
+    pub fn reads_the_key(&self) -> bool {
+        self.shape.key().all(|key| self.fields.iter().any(|field| field.id == key.id))
+    }
+
     /// Takes what it can from this cache, and keeps there what it fetches.
     pub fn through(self, cache: Option<Cache>) -> Self {
         Self { cache, ..self }

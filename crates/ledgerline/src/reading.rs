@@ -1,7 +1,8 @@
 //! How a scan learns which rows to leave out, in the least time and in bounded memory.
 //!
 //! For superseded rows it prefers, in this order: the keys that it names; the ids that a later resolve
-//! gives; the key index; and the key columns of its files. Dead rows come a few files at a time.
+//! gives, unless it reads the key anyway; the key index; and the key columns of its files. Dead rows
+//! come a few files at a time.
 
 use std::sync::Arc;
 
@@ -32,10 +33,11 @@ pub struct Gone {
 impl TableView {
     /// The files that may hold a row that meets `filter`, and what to leave out of them.
     ///
-    /// Unlike [`Self::plan`] it spares the reader the key's columns, for which it may wait briefly.
+    /// Unlike [`Self::plan`] it spares `reader` the key's columns, for which it may wait briefly.
     pub fn plan_scan<'a>(
         &'a self,
         filter: &'a Filter,
+        reader: &'a Reader,
     ) -> BoxFuture<'a, Result<(Vec<LiveFile>, Gone)>> {
         Box::pin(async move {
             let window = self.table().lake.logs().manifests().dead_window(&self.view.base.manifest);
@@ -52,14 +54,21 @@ impl TableView {
                     self.dead_in(&files).await?
                 })
             };
-            let (dead, (ids, keys)) = futures::try_join!(dead, self.superseded_for(&files))?;
+            let (dead, (ids, keys)) =
+                futures::try_join!(dead, self.superseded_for(&files, reader))?;
             Ok((files, Gone { ids: Arc::new(dead | ids), keys, window }))
         })
     }
 
+    /// Whether a resolve's ids would spare `reader` enough to wait for. One that has each row's key
+    /// in hand tests it sooner, unless there are too many unresolved keys to hold.
+    fn gains_by_ids(&self, reader: &Reader) -> bool {
+        !reader.reads_the_key() || self.view.backlog() > MOST_KEYS_HELD
+    }
+
     /// A plan with all its dead rows, and with the superseded ones too if a resolve gives them.
-    pub(crate) async fn plan_in_hindsight(&self, filter: &Filter) -> Result<Plan> {
-        if self.view.backlog() > 0 && self.readers_await_resolves() {
+    pub(crate) async fn plan_in_hindsight(&self, filter: &Filter, reader: &Reader) -> Result<Plan> {
+        if self.view.backlog() > 0 && self.readers_await_resolves() && self.gains_by_ids(reader) {
             let files = self.files(filter).await?;
             if let Some(rows) = self.superseded_in_hindsight(self.rows_in_doubt(&files)).await {
                 let dead = Arc::new(self.dead_in(&files).await? | rows);
@@ -70,12 +79,18 @@ impl TableView {
     }
 
     /// Some files' superseded rows: those that are known by id, and what tells the others.
-    async fn superseded_for(&self, files: &[LiveFile]) -> Result<(IdSet, Option<Arc<Superseded>>)> {
+    async fn superseded_for(
+        &self,
+        files: &[LiveFile],
+        reader: &Reader,
+    ) -> Result<(IdSet, Option<Arc<Superseded>>)> {
         if self.view.backlog() == 0 || self.among.is_some() {
             return Ok((IdSet::new(), self.named().await?.map(|(_, it)| it.clone())));
         }
         let (rows, backlog) = (self.rows_in_doubt(files), self.view.backlog());
-        if let Some(ids) = self.superseded_in_hindsight(rows).await {
+        if self.gains_by_ids(reader)
+            && let Some(ids) = self.superseded_in_hindsight(rows).await
+        {
             return Ok((ids.clone(), None));
         } else if backlog > MOST_KEYS_HELD {
             return Ok((self.find_superseded(Some(files)).await?, None));

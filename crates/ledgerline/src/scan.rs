@@ -139,7 +139,7 @@ impl Scan {
 
     /// Those files, with the rows to leave out of them. Reads no data file.
     pub async fn plan(&self) -> Result<Plan> {
-        self.view.plan_in_hindsight(&self.filter).await
+        self.view.plan_in_hindsight(&self.filter, &self.reader).await
     }
 
     /// Cuts it into parts that read about `target_bytes` of files each, for workers to read.
@@ -167,15 +167,21 @@ impl Scan {
         }
         let Some(predicate) = &self.predicate else { return self.view.rows().await };
         let view = self.narrowed_view().await?;
-        let (files, gone) = view.plan_scan(&self.filter).await?;
+        let reader = Reader::new(view.shape(), &[], Some(predicate))?;
+        let (files, gone) = view.plan_scan(&self.filter, &reader).await?;
         let (mut plans, mut count) = (view.plans(files, gone), 0);
         while let Some(plan) = plans.try_next().await? {
-            count += Self::count_in(&view, predicate, plan).await?;
+            count += Self::count_in(&view, predicate, reader.clone(), plan).await?;
         }
         Ok(count)
     }
 
-    async fn count_in(view: &TableView, predicate: &Predicate, plan: Plan) -> Result<u64> {
+    async fn count_in(
+        view: &TableView,
+        predicate: &Predicate,
+        reader: Reader,
+        plan: Plan,
+    ) -> Result<u64> {
         let Plan { files, dead, superseded } = plan;
         let (whole, files): (Vec<_>, _) = files.into_iter().partition(|live| {
             predicate.covers(&live.file.bounds)
@@ -185,7 +191,6 @@ impl Scan {
             whole.into_iter().partition(|live| dead.range_cardinality(live.row_range()) == 0);
         let known = counted.iter().map(|live| live.file.rows).sum::<u64>()
             + view.row_ids(&stored).await?.difference_len(&dead);
-        let reader = Reader::new(view.shape(), &[], Some(predicate))?;
         view.read(reader, Plan { files, dead, superseded }).try_fold(known, add).await
     }
 
@@ -201,7 +206,7 @@ impl Scan {
         let scan = self.clone();
         let batches = async move {
             let view = scan.narrowed_view().await?;
-            let (files, gone) = view.plan_scan(&scan.filter).await?;
+            let (files, gone) = view.plan_scan(&scan.filter, &scan.reader).await?;
             Result::<_>::Ok(view.read_without(scan.reader, files, gone))
         };
         stream::once(batches).try_flatten().boxed()

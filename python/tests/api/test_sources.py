@@ -147,7 +147,6 @@ def test_a_library_s_thread_that_has_called_us_does_not_keep_its_program_from_en
         import ledgerline as ll, pyarrow as pa, resource, signal, time
         from pyarrow.dataset import Scanner
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-        signal.alarm(60)
         one = ll.open("memory://").sql("SELECT 1")
 
         def batches():
@@ -161,9 +160,14 @@ def test_a_library_s_thread_that_has_called_us_does_not_keep_its_program_from_en
 
         ahead = Scanner.from_batches(pa.RecordBatchReader.from_batches(one.schema, batches()))
         print((ahead := ahead.to_reader()).read_next_batch().num_rows, flush=True)
+        signal.alarm(20)
         time.module_state = SlowToGo()"""
-    done = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
-    # pyarrow aborts a program whose generator it is still pulling, with Ledgerline or without.
+    # pyarrow aborts a program whose generator it is still pulling, with Ledgerline or without. A
+    # few times in a hundred it hangs instead, likewise. A thread that we held would hang it always.
+    for _ in range(4):
+        done = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+        if done.returncode != -signal.SIGALRM:
+            break
     assert (done.stdout, done.returncode in (0, -signal.SIGABRT)) == ("1\n", True)
 
 

@@ -95,6 +95,13 @@ async fn check(view: &TableView, all: &Contents) {
     let scan = view.scan(None, None).unwrap();
     assert_eq!(pairs(&scan).await, listed(all), "{view:?}");
     assert_eq!(through_splits(&scan).await.unwrap(), listed(all), "{view:?}");
+    let batches = view.scan(Some(vec!["kg".into()]), None).unwrap().collect().await.unwrap();
+    let column = |it: &RecordBatch| it.column(0).as_primitive::<Int64Type>().values().to_vec();
+    let (mut found, mut due) =
+        (Vec::from_iter(batches.iter().flat_map(column)), Vec::from_iter(all.values().copied()));
+    found.sort_unstable();
+    due.sort_unstable();
+    assert_eq!(found, due, "{view:?}");
     let heavy = Vec::from_iter(listed(all).into_iter().filter(|(_, kg)| *kg > 0));
     assert_eq!(pairs(&view.scan(None, only("kg > 0")).unwrap()).await, heavy, "{view:?}");
     let hot = Vec::from_iter(all.get(&1).map(|kg| (1, *kg)));
@@ -160,6 +167,9 @@ fn a_reader_waits_only_briefly_for_a_maintainer_that_has_died_and_not_at_all_for
             while died.elapsed() < LEASE * 2 {
                 change(&table, &mut dice, &mut all).await;
                 let (began, view) = (Instant::now(), reader.view(Target::Latest).await.unwrap());
+                let whole = view.scan(None, None).unwrap();
+                tokio::try_join!(whole.plan(), whole.collect()).unwrap();
+                assert!(began.elapsed() <= SECOND / 5, "a scan that reads the key has waited");
                 check(&view, &all).await;
                 let most = (died + SECOND * 5 / 2).saturating_duration_since(began).max(SECOND / 5);
                 assert!(began.elapsed() <= most, "{:?} after {:?}", began.elapsed(), began - died);

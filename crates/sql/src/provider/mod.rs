@@ -113,7 +113,7 @@ impl Provider {
         let planned = async {
             Ok(match is_count {
                 true => (Default::default(), Some(view.scan(None, None)?.count().await?)),
-                false => (view.plan_scan(&filter).await?, None),
+                false => (view.plan_scan(&filter, &reader).await?, None),
             })
         };
         let ((files, gone), count) = planned.await.map_err(to_datafusion)?;
