@@ -796,3 +796,4 @@ One that is marked open may be so only in part, and its file says which.
 - [A test of Connect ran out of time, because its rival made the table ever slower](a-tests-rival-ran-away.md)
 - [Parts waited 400 ms at a relay that had just joined](parts-waited-at-a-new-relay.md)
 - [The backlog of a full link outlasts its surge](a-full-links-backlog-outlasts-its-surge.md)
+- [A cleaner that had been outrun reported damage](an-outrun-cleaner-reported-damage.md)

@@ -70,7 +70,7 @@ impl Sweep<'_> {
         self.raise_floor(head.floors, Floor::At(*checkpoint)).await?;
         if !self.options.dry_run {
             // It tells of the floor, and erases the summary, which would keep its commits for ever.
-            self.log.write_hint(head).await?;
+            self.log.write_bare_hint(head).await?;
             if head.state.shares_objects() {
                 self.objects.delete(&[layout::second_hint(log)]).await?;
             }

@@ -76,9 +76,18 @@ impl Log {
     /// Overwrites the hint, and with it any summary, by one for this confirmed head or a later one.
     /// It has a summary only if one is [wanted](Self::want_hint). One such put is under way at a time.
     pub async fn write_hint(&self, head: &Head) -> Result<()> {
+        self.put_hint(head, true).await
+    }
+
+    /// The same, but never with a summary. So it reads no checkpoint, which a cleaner may have taken.
+    pub async fn write_bare_hint(&self, head: &Head) -> Result<()> {
+        self.put_hint(head, false).await
+    }
+
+    async fn put_hint(&self, head: &Head, may_have_summary: bool) -> Result<()> {
         let _alone = self.hints.writing.lock().await;
         *self.hints.began.lock() = Some(Instant::now());
-        let with_summary = self.hints.waiting.lock().take() == Some(true);
+        let with_summary = self.hints.waiting.lock().take() == Some(true) && may_have_summary;
         let later = self.cached().filter(|it| it.state.position > head.state.position);
         let Some(hint) = self.hint_of(later.as_deref().unwrap_or(head), with_summary).await? else {
             return Ok(());
