@@ -26,6 +26,7 @@ EXPIRED = re.compile("has expired|NoSuchKey|HTTP 404")
 # DuckDB is refused a table that has had many transactions since it began, and told to begin again.
 PASSING = re.compile(
     r"HTTP.? 50\d|_50\d|[Cc]onnect|Timeout|Failure|begin-again|put-the-time|clock-is"
+    r"|Server returned nothing|Transferred a partial file"  # curl, when a connection is cut
 )
 
 
