@@ -1,5 +1,49 @@
 # Runs of the checks
 
+## The outside check, after vouchers and closings by message
+
+A model that wrote none of this code carried the outside black-box check over again, as [described below](#how-its-rules-were-carried-over), since the first copy was lost. Every run had a fresh seed. Other work kept the load between 70 and 270 on 32 cores, so the runs saved few commits.
+**No run lost, doubled or tore a commit, and no read was wrong or stale.** No second reader has seen the judge's new rules.
+
+| Build | Load | Seed | Commits | Faults | Result |
+|---|---|--:|--:|--:|---|
+| `28616e77` | Streams | 382262 | 5,299 | 119 | **Failed** 72 times, on [two mistakes of the judge](#what-the-new-judge-got-wrong). With those mended, the same record breaks no rule |
+| `28616e77` | Writes and reads | 408364 | 7,298 | 83 | Passed |
+| `28616e77` | Streams, with no relay | 314596 | 6,262 | 135 | **Undecided:** no promise was broken, but no job was saved after yielding with a write to an unread table, which the check now demands |
+| `cdc2a825` | Streams, with vouchers | 733397 | 4,716 | 109 | Passed, with 137 open parts in its sample |
+| `cdc2a825` | Writes and reads, with vouchers and 300,000 rows | 778534 | 2,760 | 88 | Passed. Six of its 57 lies found no place in the record |
+| `cdc2a825` | Streams, with vouchers, and yielding jobs in place of statements | 432831 | 3,572 | 110 | **Undecided:** no promise was broken, but four lies need a statement. It met no more yields than the others, so that variant was dropped |
+| `a04269e6`, not optimised | Streams, with vouchers and large parts, at half the rate for 160 s | 861251 | 2,736 | 76 | Passed, with 74 open parts in its sample |
+| `80096fed` | Streams, with vouchers and large parts | 208567 | 6,471 | 113 | Passed, with 256 open parts in its sample |
+| `80096fed` | Writes and reads, with vouchers and 300,000 rows | 161256 | 8,565 | 81 | Passed |
+
+Only `a04269e6` and `80096fed` had staged rows and dated resolves, and only `80096fed` the rule for overload. Two starts ended at once, on a syntax error in the check.
+These were not run: the first load with no relay, streams with no relay after `28616e77`, short retention, and the run of 800 s. No fault was aimed at the moment between a promise and its segment, or between staging and its part, and nothing was repaired.
+
+**The unchanged check cannot test vouchers, nor any read through a relay.** Each of its processes names the store by its own proxies, and a voucher serves only where the caller spells the endpoint as the relay does.
+In the runs with vouchers, all but the copiers and two clients name the store alike, and a preloaded `connect` sends each through its own proxies. A reader's sockets then showed most of its bytes coming from a relay.
+Two more options reach what the usual loads are too small for: parts of 101 rows, which should be [staged](../staged-rows.md), and a table whose readers [take ids from resolves](../ids-in-hindsight.md). Nothing counted how often either happened.
+
+The streams' judge now has 104 lies, and nine true stories that it must allow. A job's refusal in an unread table must be excused by the very commit that its error names. A copier may be refused as a guest only until that backup has had a round since its first such refusal.
+**Three rules are seldom met, and rest on the lies.** A run saved at most two jobs that had yielded and wrote to an unread table. No `INSERT` survived an overwrite, and no copier was refused as a guest.
+
+### What the new judge got wrong
+
+- It let no merge refuse a job in an unread table. But a merge from a frame logs that it may have searched for any row, since bounds cannot judge its `ON`. So it refuses every job that would stay ahead of it with a row in that table, whatever their keys. That is safe, and the specification allows it, but it is needless where the merge claims all its keys.
+  The untraced refusal of seed 323417 had the same reason, `read_changed`, and may have been this. Its record is gone. The specification allows it after a merge or a condition in `kv`, or for anything that this late table got before its first use, provided that the job had lost a key.
+- It wanted an accepted stop to be the only version in its batch. A resolve or a rename just before it may come too, since neither has rows.
+
+### Attacks beside those runs
+
+| On | How | Result |
+|---|---|---|
+| [A backup's guests](../what-a-backup-knows.md#a-replica-or-a-proxy) | 11 more changes in a real replica, and races of its copier with the original's | **One race left a table corrupt in the backup for good,** which "Have guests stage under keys of their own" mends. A replica's added or widened columns, claims of writers and renames of tables reach the backup. None loses a value, and the specification now says so |
+| Named writers' repeats, at `28616e77` | 42 writes through Python, transactions, SQL and the command, each repeated on two handles after 17 kinds of change | None was applied twice, and 709 of 714 got their first commit. Four transactions got `NotFoundError` once one of their tables was dropped. The fifth had a write with no name that no longer fitted, as documented |
+| `since`, `INSERT` and partial upserts | Seven runs of 20 to 50 s beside appends of up to 30,000 rows, with ten types of key, changes of columns, transactions, and killed relays or none. Six had committers that read keys. History was replayed on plain rows | Of about 5,200 calls, none was saved or refused wrongly |
+| Ids from resolves, at `a04269e6` | Counts and sums of 300,000 rows beside changes by key, restores and compaction, while servers were killed and frozen, with a relay and without | All 1,630 were right |
+
+The unit test that replaced the mutant `backup-cut-leaves-a-part-open` fails under that mutant. It covers only the search for a cut. It does not show that `copy_queue` refuses a cut which leaves a committed part open, and has no verdict that the lake log has forgotten.
+
 ## An outside black-box check, after the rules
 
 A model that wrote none of the rules carried an outside black-box check over to them, and ran it on fresh seeds. Other work kept the load between 70 and 420 on 32 cores, so the runs saved fewer commits than usual.
