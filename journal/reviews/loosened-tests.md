@@ -48,4 +48,7 @@ Under faults, the judge of open parts still does not ask which fault explains a 
 | `relay/tests/rights.rs`, `http.rs`, `sessions.rs`, `outcomes.rs` | A policy is now given with `deny`, which vouchers obey too. The test of older releases' calls is gone. A table that must gain nothing may gain permits, which the simulated network used to leave out |
 | The outside case of a subscriber that may read only the roster | Its gateway found the reader's key only in `Authorization`. Vouchers now go there, so it passes unchanged. `test_rights.py` has the case on Ceph's own policies |
 | The three rows above | [A second reader](vouchers.md#the-changed-tests) found them as strict, but for a deleted test of permits, which is back |
-| `test_a_relay_takes_no_voucher_if_its_store_checks_no_signature` | Its gateway knows a voucher by its header, as the query is gone. Its assertions are the same. This has had no second reader |
+| `test_a_relay_takes_no_voucher_if_its_store_checks_no_signature` | Its gateway knows a voucher by its header, as the query is gone. A second reader found that it then passed for another reason: its made-up replies lacked the store's `Server`. It now changes only the store's refusals, and has a control in which vouchers are taken |
+| The check `races` | Its relays and its follower also list an endpoint on port 0, so that they sign for one spelling. A second reader found that a relay whose other endpoints are silent then fails at once, where it would hang. So the other checks' relays do not list it. No check in this repository uses vouchers for writes under faults |
+| The check `rows` | Two more of curl's messages for a cut connection pass before DuckDB's `COMMIT`, since a catalog that was killed during an `ATTACH` gave one. A second reader found it as strict about data. It can miss a handler that panics and drops its connection |
+| `test_a_library_s_thread_that_has_called_us_does_not_keep_its_program_from_ending` | Its program hung in 5 of 200 runs on a loaded machine, and with no Ledgerline in 1 of 200, in pyarrow's `ThreadPool::Shutdown`. After a hang it now runs again, unless a thread is in `pause`, where ours would hold it. A second reader asked for that condition. It was not tried against the old bug |

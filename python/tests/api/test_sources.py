@@ -14,6 +14,7 @@ import threading
 import time
 import weakref
 from csv import DictReader
+from pathlib import Path
 
 import duckdb
 import ledgerline as ll
@@ -144,7 +145,7 @@ def test_a_program_may_end_while_a_daemon_thread_is_inside_our_reader():
 @pytest.mark.skipif(sys.version_info >= (3, 14), reason="Python itself then holds the thread")
 def test_a_library_s_thread_that_has_called_us_does_not_keep_its_program_from_ending():
     program = """if True:
-        import ledgerline as ll, pyarrow as pa, resource, signal, time
+        import ledgerline as ll, pyarrow as pa, resource, time
         from pyarrow.dataset import Scanner
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         one = ll.open("memory://").sql("SELECT 1")
@@ -160,15 +161,20 @@ def test_a_library_s_thread_that_has_called_us_does_not_keep_its_program_from_en
 
         ahead = Scanner.from_batches(pa.RecordBatchReader.from_batches(one.schema, batches()))
         print((ahead := ahead.to_reader()).read_next_batch().num_rows, flush=True)
-        signal.alarm(20)
         time.module_state = SlowToGo()"""
-    # pyarrow aborts a program whose generator it is still pulling, with Ledgerline or without. A
-    # few times in a hundred it hangs instead, likewise. A thread that we held would hang it always.
+    # pyarrow aborts a program whose generator it is still pulling, with Ledgerline or without, and
+    # now and then hangs instead. A thread that we held would be in `pause`.
     for _ in range(4):
-        done = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
-        if done.returncode != -signal.SIGALRM:
-            break
-    assert (done.stdout, done.returncode in (0, -signal.SIGABRT)) == ("1\n", True)
+        command = [sys.executable, "-c", program]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as child:
+            assert child.stdout.readline() == "1\n"
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                assert child.wait(20) in (0, -signal.SIGABRT)
+                return
+            waits = [it.read_text() for it in Path(f"/proc/{child.pid}/task").glob("*/wchan")]
+            child.kill()
+        assert not any("pause" in it for it in waits)
+    pytest.fail("it hung every time")
 
 
 def test_a_child_may_be_forked_during_the_first_query():

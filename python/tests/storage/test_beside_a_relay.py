@@ -120,13 +120,19 @@ def test_commits_go_to_the_bucket_if_only_requests_for_permits_fail(
     assert ids(table.scan()) == [1, 2]
 
 
-def test_a_relay_takes_no_voucher_if_its_store_checks_no_signature(uri, proxy, monkeypatch):
-    """The gateway stands for one that signs every request anew, with the relay's rights."""
+@pytest.mark.parametrize("checks", [False, True])
+def test_a_relay_takes_no_voucher_if_its_store_checks_no_signature(uri, proxy, monkeypatch, checks):
+    """The gateway stands for one that signs every request anew, with the relay's rights.
+
+    With `checks` it differs only in passing on the store's refusals, and its vouchers are taken.
+    """
 
     def accept_any_voucher(method, path, forward):
-        if "ledgerline-voucher" not in forward.headers:
-            return forward()
-        headers = [("x-amz-request-id", "1"), ("last-modified", "Fri, 01 Jan 2027 00:00:00 GMT")]
+        status, headers, body = forward()
+        if "ledgerline-voucher" not in forward.headers or status != 403 or checks:
+            return status, headers, body
+        headers = [it for it in headers if it[0].lower() in ("server", "x-amz-request-id")]
+        headers.append(("last-modified", "Fri, 01 Jan 2027 00:00:00 GMT"))
         return 200, headers, b"x" * (method == "GET")
 
     with ll.open(uri, via="direct") as lake:
@@ -135,4 +141,4 @@ def test_a_relay_takes_no_voucher_if_its_store_checks_no_signature(uri, proxy, m
     with Server("--lake", uri, "relay", "--listen", "127.0.0.1:0") as server:
         server.wait_until_healthy()
         assert ll.open(uri, via="relay").table("t").append(rows(2)).version == 2
-        assert "own_permits_total 1" in requests.get(f"{server.url}/metrics").text
+        assert ("own_permits_total 1" in requests.get(f"{server.url}/metrics").text) != checks

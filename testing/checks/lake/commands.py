@@ -100,7 +100,7 @@ def _server(options, cluster, name, verb, skewable=False):
     keys, address = cluster.keys, next(cluster.addresses)
     url = f"http://{cluster.network.link('anyone', name, cluster.front(name, address))}"
     place = tables.Place(options.lake, cluster.endpoints(name), keys)
-    env = (place.vouching() if verb == "relay" else place).variables()
+    env = (place.vouching() if verb == "relay" and options.followers else place).variables()
     env["LEDGERLINE_ICEBERG_TOKEN"] = keys["secret_access_key"]
     env["LEDGERLINE_ICEBERG_READ_TOKEN"] = keys["read_only_secret_access_key"]
     command = [options.binary, "--lake", options.lake, verb, "--listen", address]
