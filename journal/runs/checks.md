@@ -511,3 +511,21 @@ The wide seeds at `e72df6d` made 123,823 edits of namespaces, created 37,734 tab
 The run at `0805a60` reached 89 of the 90 counted branches: no request was refused for a clock that is ahead, as every process corrects its own.
 
 An unknown outcome cannot be told once cleanup has trimmed that part of history. Retention here is at most a minute.
+
+## With vouchers and open parts
+
+`14423e6d` and `d90235e0` each ran three times in turn on 32 cores, with `--duration 12 --set history.commits=20000 --set drain_s=3 --allow-misses` and their own runners. The host kept the machine waiting for cores for 6, 170 and 218 s in the first's runs, and for 227, 348 and 39 s in the second's. The check of saved commits passed in every run. The bill was not recorded.
+
+| ms | Commit | Appends' p50 | Their p99 | Warm appends' p99 | First commits' p99 | Transactions' p99 | First reads' p99 |
+|---|---|---|---|---|---|---|---|
+| `storm` | Before | 53, 55, 55 | 419, 422, 372 | 130, 98, 102 | 563, 527, 460 | | |
+| | After | 54, 55, 55 | 133, 172, 147 | 102, 114, 118 | 185, 213, 214 | | |
+| `corvid` | Before | 122, 119, 124 | 459, 469, 487 | 136, 144, 206 | 514, 550, 553 | 622, 706, 751 | 447, 440, 475 |
+| | After | 84, 76, 74 | 367, 322, 236 | **432, 177, 297** | 314, 367, 247 | 619, 542, 309 | 315, 287, 274 |
+| With a credential for each handle | After | 97, 89, 83 | 441, 220, 216 | 252, 131, 133 | 537, 282, 288 | 697, 366, 341 | 332, 258, 243 |
+| `tenfold-lake` | Before | 2,264, 3,872, 4,890 | All collapsed | | | | |
+| | After | 488, 2,126, 252 | Two collapsed; 622 | | 848 | 1,016 | 2,470 |
+
+**`corvid`'s warm appends were slower in each pair of runs.** The cause is not known. The same build's runs with more credentials were quicker than those, so the host may explain some of it. The one run of `tenfold-lake` that held had the least wait for cores.
+
+The last runs of two other workloads, before vouchers, were three of 20 s each. `tenfold` had a p50 of 96–101 ms and a p99 of 439–562, at $2.71–2.74 a million commits. `changes` on a million rows had 50 and 321–325, at $4.33–4.40. `storm` then cost $4.30–4.46, and `corvid` $15.79–16.02.
