@@ -1,7 +1,5 @@
 # Spark's `DELETE` by `<>` took the rows with a null
 
-**Open.** Only on a table that sets `ledgerline.skip-beside-nulls`, where Spark does as it does on any table of Iceberg's.
-
 **Showed.** Through the catalog, `DELETE FROM t WHERE v <> 5` also deleted rows whose `v` was null. So did `NOT LIKE 'a%'`. `NOT IN`, `>` and `IS NULL` were right, as was every `SELECT`.
 It took a file with only nulls in that column, which earlier releases show too, or one with nulls and values whose bounds leave out 5. Those had just gained their statistics.
 On a table with buckets, PyIceberg's `scan("v != 5").count()` counted the nulls too.
@@ -15,7 +13,9 @@ Trino, DuckDB and loads by `@` keep the statistics. Manifests that an earlier re
 **Test.** `check_nulls_are_not_unequal` and `test_pyiceberg_counts_no_null_as_unequal`, in `python/tests/engines/test_iceberg_skipping.py`.
 
 **Cost.** Spark skips no file by a column that has a null there, and nor do PyIceberg and Polars, which share its manifests. Spark's overwrite by `depot = 'oslo'` is refused if any `depot` is null, where a partition of nulls used to pass.
-The property `ledgerline.skip-beside-nulls` gives both back, to a table whose jobs do not delete or overwrite by such conditions.
+The property `ledgerline.skip-beside-nulls` gives both back for the columns that it names, and the catalog then refuses Spark's removal of a file with a null in one of them. So it chooses between two refusals.
+
+**Wrong guess.** That property was first a switch for the whole table, with a warning in the manual, and so it brought the bug back. With the refusal added, a switch would have been of little use: a file with a null in any column could not be overwritten, and most files have one.
 
 **Tried.** At first no engine was shown a bucket of nulls. DuckDB then read that file for `v = 0`, though its counts show only nulls.
 

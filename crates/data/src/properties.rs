@@ -84,7 +84,6 @@ pub fn check(before: &BTreeMap<String, String>, next: &Definition) -> Result<()>
             | "key-index"
             | "open-parts"
             | "ledgerline.blind-appends"
-            | "ledgerline.skip-beside-nulls"
                 if value.to_lowercase().parse::<bool>().is_err() =>
             {
                 "true or false"
@@ -95,7 +94,9 @@ pub fn check(before: &BTreeMap<String, String>, next: &Definition) -> Result<()>
             }
             "target-bytes" if value.parse::<NonZeroU64>().is_err() => "a positive number",
             "ledgerline.incremental-commits" if value.parse::<u64>().is_err() => "a count",
-            "sort-by" if !value.is_empty() && !are_columns(value) => {
+            "sort-by" | "ledgerline.skip-beside-nulls"
+                if !value.is_empty() && !are_columns(value) =>
+            {
                 "the table's columns, with commas"
             }
             _ if name.eq_ignore_ascii_case("key") && are_columns(value) => {

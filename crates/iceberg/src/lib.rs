@@ -13,6 +13,7 @@
 //! and written again, as any writer's are.
 
 mod access;
+mod beside_nulls;
 mod client;
 #[cfg(test)]
 mod costs;

@@ -6,6 +6,7 @@ use ledgerline::{Definition, Isolation, Settings};
 use ledgerline_data::is_foreign_setting;
 use serde_json::Value;
 
+use crate::beside_nulls::SKIP_BESIDE_NULLS;
 use crate::failure::{Result, unsupported};
 use crate::notes;
 use crate::schema::name_mapping;
@@ -18,10 +19,6 @@ pub const PARTITION_BY: &str = "ledgerline.partition-by";
 pub const PARTITION_SEPARATOR: &str = "; ";
 /// A table with no key sets this to `true` if no engine upserts into it.
 pub const BLIND_APPENDS: &str = "ledgerline.blind-appends";
-/// A table sets this to `true` if no job of Spark's deletes or overwrites by `<>`. Spark, PyIceberg and
-/// Polars then skip files by a column that has nulls there, and Spark overwrites by it. It is off as
-/// `<>` would take those nulls too: see journal/bugs/spark-deletes-nulls.md.
-pub const SKIP_BESIDE_NULLS: &str = "ledgerline.skip-beside-nulls";
 pub const DATA_PATH: &str = "write.data.path";
 pub const METADATA_PATH: &str = "write.metadata.path";
 pub const INCREMENTAL_COMMITS: &str = "ledgerline.incremental-commits";
@@ -93,10 +90,6 @@ pub fn has_full_metrics(definition: &Definition) -> bool {
     definition.properties.iter().any(|(key, mode)| {
         key.starts_with("write.metadata.metrics.") && mode.trim().eq_ignore_ascii_case("full")
     })
-}
-
-pub fn skips_beside_nulls(definition: &Definition) -> bool {
-    definition.properties.get(SKIP_BESIDE_NULLS).is_some_and(|it| it.eq_ignore_ascii_case("true"))
 }
 
 /// Whether the catalog derives a property, so that no engine sets it.

@@ -8,8 +8,6 @@ import pyarrow as pa
 from conftest import UPLOADING
 
 COUNT = 16
-# Without it, only Trino and DuckDB skip by a column that has a null in the file.
-BESIDE_NULLS = {"ledgerline.skip-beside-nulls": "true"}
 EPOCH = dt.datetime(1970, 1, 1)
 # For each type: a value for each number, and its literal.
 TYPES = {
@@ -32,6 +30,11 @@ TYPES = {
     # Engines are not shown its buckets.
     "uuid": (pa.uuid(), lambda n: uuid.UUID(int=n << 124), "UUID '{}'"),
 }
+
+
+def beside_nulls(*columns):
+    """Without this, only Trino and DuckDB skip by a column that has a null in the file."""
+    return {"ledgerline.skip-beside-nulls": ", ".join(columns)}
 
 
 def bucketed(lake, name, properties):
@@ -57,14 +60,15 @@ def wide_with_nulls(lake, **options):
     return table
 
 
-def cases(lake, types, properties):
+def cases(lake, types, names_columns):
     """Each table, some conditions, the ids that meet any, and how many files hold those."""
-    table = wide_with_nulls(lake, properties=UPLOADING | properties)
+    wide, narrow = (beside_nulls("c0", "c29"), beside_nulls("v")) if names_columns else ({}, {})
+    table = wide_with_nulls(lake, properties=UPLOADING | wide)
     yield table, ["c0 = 31"], [31], 1
     yield table, ["c29 > 80"], [81, 90, 91], 2
     yield table, ["c29 IS NULL AND id < 20"], [2, 12], 2
     for name in types:
-        table, each = bucketed(lake, name, UPLOADING | properties)
+        table, each = bucketed(lake, name, UPLOADING | narrow)
         yield table, each[8:9], [8], 5 if name == "uuid" else 1
         yield table, each, list(range(COUNT)), 4 + (name == "uuid")
         yield table, ["v IS NULL"], [COUNT], 1
@@ -82,8 +86,8 @@ class Reads:
         return forward()
 
 
-def check(engine, lake, reads, types=TYPES, properties=None):
-    for table, conditions, ids, most_files in cases(lake, types, properties or {}):
+def check(engine, lake, reads, types=TYPES, names_columns=False):
+    for table, conditions, ids, most_files in cases(lake, types, names_columns):
         reads.files.clear()
         each = [f"SELECT id FROM lake.default.{table.name} WHERE {it}" for it in conditions]
         found = engine.sql(" UNION ALL ".join(each))

@@ -18,14 +18,14 @@ def test_duckdb_reads_only_the_files_that_may_match(catalog):
 
 
 def test_pyiceberg_plans_only_the_files_that_may_match(catalog):
-    cases = skipping.cases(catalog.lake, ["long", "text"], skipping.BESIDE_NULLS)
+    cases = skipping.cases(catalog.lake, ["long", "text"], names_columns=True)
     for table, conditions, found, most_files in cases:
         scan = catalog.load(table.name).scan(" OR ".join(conditions))
         assert ids(scan) == found and len(scan.plan_files()) <= most_files, conditions
 
 
 def test_duckdb_and_pyiceberg_are_told_each_files_true_count_of_nulls(catalog):
-    table = skipping.wide_with_nulls(catalog.lake, properties=skipping.BESIDE_NULLS)
+    table = skipping.wide_with_nulls(catalog.lake, properties=skipping.beside_nulls("c0"))
     with catalog.lake.transaction() as transaction:
         for n in range(100, 106):
             transaction.table("wide").append(
@@ -66,7 +66,7 @@ def with_nulls(lake, name, **options):
     return table
 
 
-@pytest.mark.parametrize("properties", [{}, skipping.BESIDE_NULLS])
+@pytest.mark.parametrize("properties", [{}, skipping.beside_nulls("depot")])
 def test_pyiceberg_counts_no_null_as_unequal(catalog, properties):
     with_nulls(catalog.lake, "t", partition_by=["bucket(16, depot)"], properties=properties)
     assert catalog.load("t").scan("depot != 'bern'").count() == 1
@@ -74,8 +74,8 @@ def test_pyiceberg_counts_no_null_as_unequal(catalog, properties):
 
 def test_pyiceberg_is_shown_nulls_only_while_the_table_allows_it_or_by_a_version(catalog):
     table = with_nulls(catalog.lake, "t")
-    for name, allows, files in ("t", "true", 1), ("t", "false", 3), ("t@v3", "false", 1):
-        table.configure(properties=dict.fromkeys(skipping.BESIDE_NULLS, allows))
+    for name, allows, files in ("t", "depot", 1), ("t", "kg", 3), ("t@v3", "", 1):
+        table.configure(properties=skipping.beside_nulls(allows))
         assert len(catalog.load(name).scan("depot = 'bern'").plan_files()) == files
 
 
@@ -90,9 +90,17 @@ def check_nulls_are_not_unequal(spark, lake):
     overwrite = "overwrite", "lake.default.days", "SELECT 5L id, 'oslo' depot, 0D kg"
     with pytest.raises(EngineError, match="some, but not all"):
         spark.call(*overwrite, "depot <> 'bern'")
-    table.configure(properties=skipping.BESIDE_NULLS)
+    table.configure(properties=skipping.beside_nulls("depot"))
+    with pytest.raises(EngineError, match='a file in which "depot" is null'):
+        spark.call(*overwrite, "depot <> 'bern'")
+    for condition in "<> 'bern'", "NOT LIKE 'b%'":
+        with pytest.raises(EngineError, match='a file in which "depot" is null'):
+            spark.sql(f"DELETE FROM lake.default.days WHERE depot {condition}")
+    assert ids(table.scan()) == [1, 2, 3, 4]
     spark.call(*overwrite, "depot = 'oslo'")
-    assert ids(table.scan()) == [1, 3, 4, 5]
+    merge = "MERGE INTO lake.default.days t USING (SELECT 3L id) s ON t.id = s.id"
+    spark.sql(f"{merge} WHEN MATCHED THEN DELETE")
+    assert ids(table.scan()) == [1, 4, 5]
 
 
 @pytest.mark.timeout(900)
@@ -104,8 +112,10 @@ def test_spark_skips_files_and_rewrites_those_of_buckets(catalog, tmp_path, monk
         spark = stack.enter_context(start_spark(catalog, tmp_path))
         check_nulls_are_not_unequal(spark, catalog.lake)
         types = ["long", "text", "day", "price"]
-        skipping.check(spark, catalog.lake, reads, types, skipping.BESIDE_NULLS)
+        skipping.check(spark, catalog.lake, reads, types, names_columns=True)
         assert spark.sql("SELECT count(c29) AS n FROM lake.default.wide") == [{"n": 20}]
+        for name in "wide", "by_text":
+            catalog.lake.table(name).configure(properties=skipping.beside_nulls())
         spark.sql("DELETE FROM lake.default.wide WHERE c0 >= 10")
         spark.sql("UPDATE lake.default.by_text SET id = id + 100 WHERE id > 3")
     assert ids(catalog.lake.table("wide").scan()) == [0, 1, *range(2, 100, 10)]

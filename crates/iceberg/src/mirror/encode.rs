@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::avro::{Encoder, container};
 use super::buckets::{self, Partition};
 use super::history::SnapshotId;
+use crate::beside_nulls::BesideNulls;
 use crate::properties;
 use crate::schema::{self, Schema};
 
@@ -58,12 +59,12 @@ impl Entry {
         (path, bytes): (String, u64),
         file: &DataFile,
         definition: &Definition,
-        hides_nulls: bool,
+        beside_nulls: &BesideNulls,
     ) -> Self {
         let (mut nulls, mut lower, mut upper) = (Vec::new(), Vec::new(), Vec::new());
         let trusts_text = properties::has_full_metrics(definition);
         for bounds in file.bounds.0.iter().filter(|bounds| bounds.nulls || bounds.values) {
-            if hides_nulls && bounds.nulls {
+            if beside_nulls.hides(bounds) {
                 continue;
             }
             // Engines take bounds without a count of nulls to mean that there are none: a DELETE would

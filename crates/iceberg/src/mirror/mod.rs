@@ -54,6 +54,7 @@ use self::metadata::Metadata;
 use self::places::Places;
 use self::rows::StoredIds;
 use self::twins::Transactions;
+use crate::beside_nulls::BesideNulls;
 use crate::client::Library;
 use crate::failure::{Failure, Result};
 use crate::properties::{MODES, RETRIES, RETRY_ISOLATIONS};
@@ -103,9 +104,8 @@ struct Mirror {
     names_shown_keys: bool,
     #[serde(default)]
     is_brief: bool,
-    /// Whether its manifests say nothing of a column in a file where that has a null.
     #[serde(default)]
-    hides_nulls: bool,
+    beside_nulls: BesideNulls,
 }
 
 codec::kinds!(b'E' => Mirror);

@@ -357,6 +357,7 @@ impl Catalog {
         };
         let parent = parent_of(now, wish).await?;
         edit.check_leaves_out_nothing(&parent).await?;
+        nulls::check_spark(&parent, wish, &edit).await?;
         // Only PyIceberg knows its range. When it tries again, it has found that still empty.
         let is_unstated = edit.matched_nothing() && wish.summaries(REPLACES).next().is_none();
         if is_unstated && seen.basis < parent.version() {

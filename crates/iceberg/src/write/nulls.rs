@@ -1,4 +1,4 @@
-//! A delete or an overwrite by PyIceberg of a table that has nulls.
+//! A delete or an overwrite by PyIceberg or Spark of a table that has nulls.
 //!
 //! PyIceberg mistakes which rows a filter matches where a column is null: it takes some that it should
 //! keep, and keeps some that it should take. It does not send its filter. So the job has to give
@@ -13,10 +13,12 @@ use ledgerline_format::{Field, Filter, Type};
 
 use super::adopt::Upload;
 use super::files::{FileEdit, Folder};
+use super::intent::MERGE_INSERTS;
 use super::range;
 use super::rewrite::{keys, removed_files};
-use super::summary::{POLARS, REPLACES};
+use super::summary::{POLARS, REPLACES, SPARK};
 use super::wish::Wish;
+use crate::beside_nulls;
 use crate::failure::{Result, invalid};
 
 /// What PyIceberg has done to the version that it built on.
@@ -82,6 +84,20 @@ impl Deletion<'_> {
         let is_kept = |(key, rows)| new.get(key) == Some(&rows);
         Ok(!old.is_empty() && old.iter().counts().into_iter().all(is_kept))
     }
+}
+
+/// Only a merge and a dynamic overwrite are known not to have gone by a condition on statistics.
+pub async fn check_spark(parent: &TableView, wish: &Wish, edit: &FileEdit) -> Result<()> {
+    let all_say = |key| wish.summaries(key).count() == wish.snapshots.len();
+    if wish.summaries(SPARK).next().is_none()
+        || all_say(MERGE_INSERTS)
+        || wish.summaries("replace-partitions").filter(|it| *it == "true").count()
+            == wish.snapshots.len()
+        || beside_nulls::named(parent.definition()).next().is_none()
+    {
+        return Ok(());
+    }
+    beside_nulls::check_removal(parent.definition(), &removed_files(parent, edit).await?)
 }
 
 async fn count(batches: Batches) -> ledgerline::Result<u64> {

@@ -23,8 +23,9 @@ use super::history::{self, Operation, SnapshotId, Span};
 use super::rows::{StoredIds, positions};
 use super::uploads::{Uploads, joined};
 use super::{Dead, Mirror, Served};
+use crate::beside_nulls::BesideNulls;
 use crate::failure::{Result, invalid};
-use crate::properties::{has_full_metrics, skips_beside_nulls};
+use crate::properties::has_full_metrics;
 use crate::schema::{Schema, keeps_forms, widened};
 
 const CHUNKS_AT_ONCE: usize = 128;
@@ -52,11 +53,13 @@ impl Lineage<'_> {
         matches!(self, Self::Briefly(_) | Self::Beside(_))
     }
 
-    /// Spark drops a file unread if its statistics show that no row equals a value. But a null is not
-    /// unequal either. So where Spark may write, a column with a null has no statistics.
-    fn hides_nulls(self, definition: &Definition) -> bool {
-        matches!(self, Self::After(_) | Self::FromCreation | Self::Unknown)
-            && !skips_beside_nulls(definition)
+    fn beside_nulls(self, definition: &Definition) -> BesideNulls {
+        match self {
+            Self::After(_) | Self::FromCreation | Self::Unknown => {
+                BesideNulls::for_spark(definition)
+            }
+            Self::Fixed | Self::Briefly(_) | Self::Beside(_) => BesideNulls::All,
+        }
     }
 }
 
@@ -75,7 +78,7 @@ struct Builder {
     copies: Copies,
     bundles: Bundles,
     is_brief: bool,
-    hides_nulls: bool,
+    beside_nulls: BesideNulls,
     /// Whether the old mirror's manifests are of today, and say what new ones would.
     reuses_manifests: bool,
     /// Whether engines can still read the old mirror's snapshots.
@@ -152,11 +155,11 @@ pub async fn mirror(
     let (added, mut removed) = ((&live - &was_live) | &moved, (was_live - &live) | moved);
     let has_moved = !added.is_disjoint(&had) || !removed.is_disjoint(&files);
     appends.rest = appends.rest.max(has_moved.then_some(Operation::Replace));
-    let hides_nulls = lineage.hides_nulls(now);
+    let beside_nulls = lineage.beside_nulls(now);
     // Bounds are as wide as their column, and engines read them by its present type.
     let reuses_manifests = old.day == day
         && old.names_shown_keys
-        && old.hides_nulls == hides_nulls
+        && old.beside_nulls == beside_nulls
         && then.is_some_and(|then| {
             then.fields == now.fields && has_full_metrics(then) == has_full_metrics(now)
         });
@@ -175,7 +178,7 @@ pub async fn mirror(
         copies,
         bundles,
         is_brief: lineage.is_brief(),
-        hides_nulls,
+        beside_nulls,
         reuses_manifests,
         keeps_history: carries_over,
         widened,
@@ -217,7 +220,7 @@ pub async fn mirror(
             removed.iter().filter(|id| !matches!(old.dead.get(id), Some(Dead::All))).collect();
         for live in bundles::files_shown(before, &removed, &old.bundles).await? {
             let place = builder.place(&live, &old.copies);
-            let entry = Entry::data(deleted, place, &live.file, now, hides_nulls);
+            let entry = Entry::data(deleted, place, &live.file, now, &builder.beside_nulls);
             gone.push(entry.within(builder.partition(&live)));
         }
     }
@@ -384,7 +387,7 @@ impl Builder {
 
     fn entry(&self, since: (Status, SnapshotId), live: &LiveFile) -> Entry {
         let place = self.place(live, &self.copies);
-        Entry::data(since, place, &live.file, self.view.definition(), self.hides_nulls)
+        Entry::data(since, place, &live.file, self.view.definition(), &self.beside_nulls)
             .within(self.partition(live))
     }
 

@@ -186,7 +186,7 @@ impl Builder {
             list_key,
             names_shown_keys: true,
             is_brief: self.is_brief,
-            hides_nulls: self.hides_nulls,
+            beside_nulls: self.beside_nulls.clone(),
             ..next
         })
     }
