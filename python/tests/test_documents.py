@@ -81,8 +81,8 @@ def test_every_bug_is_indexed_and_every_open_one_is_a_known_issue():
     bugs = {name: text for name, text in DOCUMENTS.items() if name.startswith("journal/bugs/")}
     indexed = re.findall(r"\]\((.*?)\)", bugs.pop("journal/bugs/README.md"))
     assert {f"journal/bugs/{name}" for name in indexed} == set(bugs)
-    issues = DOCUMENTS["README.md"].partition("## Known issues")[2].partition("\n## ")[0]
-    known = set(re.findall(r"\]\((.*?)\)", issues)) & set(bugs)
+    issues = DOCUMENTS["docs/known-issues.md"]
+    known = set(re.findall(r"\]\(\.\./(.*?)\)", issues)) & set(bugs)
     assert known == {name for name, text in bugs.items() if "\n**Open.**" in text}
 
 
