@@ -2,6 +2,7 @@
 
 from . import _native
 from ._convert import lit
+from ._grants import Grant, GrantChange
 from ._lake import Lake, open
 from ._read import Changes, Result, Scan, Snapshot, TableView
 from ._records import Commit, DroppedTable, HistoryEntry, Pin, Settings, Staged, WriterState
@@ -50,6 +51,8 @@ __all__ = [
     "DroppedTable",
     "ExpiredError",
     "FencedError",
+    "Grant",
+    "GrantChange",
     "HistoryEntry",
     "ImportReport",
     "IndeterminateError",

@@ -11,6 +11,7 @@ from datetime import datetime, timedelta
 from typing import Any, Literal
 
 from . import _convert, _native, _sql
+from ._grants import Granting
 from ._interrupts import names_commits
 from ._read import Result, Snapshot
 from ._records import Commit, DroppedTable, Isolation, Pin
@@ -88,7 +89,7 @@ def _as_text(storage_options: Mapping[str, str | bool]) -> dict[str, str]:
 
 
 @names_commits
-class Lake:
+class Lake(Granting):
     """A handle on a lake, made by `open`. Keep it: it holds connections and caches.
 
     Threads may share it. After a fork or a pickle it opens itself again; its pickle includes its

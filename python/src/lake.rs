@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::time::Duration;
 
+use ledgerline::grants::{Grant, On, right_named};
 use ledgerline::{
     BackupOptions, Options, Surroundings, TableId, TableOptions, Time, UpgradeOptions,
     VacuumOptions,
@@ -32,6 +33,15 @@ pub struct Lake {
     surroundings: Surroundings,
     /// Kept apart from `lake`, which a forked process may not touch.
     site: Site,
+}
+
+fn set_grants(
+    py: Python<'_>,
+    lake: &ledgerline::Lake,
+    grants: &[Grant],
+    revokes: bool,
+) -> PyResult<()> {
+    if revokes { run(py, lake.revoke(grants)) } else { run(py, lake.grant(grants)) }
 }
 
 /// The variables that name a handle's proxies and certificates.
@@ -217,6 +227,42 @@ impl Lake {
 
     fn pins(&self, py: Python<'_>) -> PyResult<String> {
         json(run(py, self.lake.get()?.pins())?)
+    }
+
+    fn set_rights(
+        &self,
+        py: Python<'_>,
+        rights: Vec<String>,
+        on: (Vec<String>, Vec<String>, bool),
+        to: (Vec<String>, Vec<String>),
+        revokes: bool,
+    ) -> PyResult<()> {
+        let rights: Result<Vec<_>, _> = rights.iter().map(|it| right_named(it)).collect();
+        let on = On::all(on.0, on.1, on.2);
+        let grants = Grant::rights(&rights.map_err(raise)?, &on, &to.0, &to.1);
+        set_grants(py, self.lake.get()?, &grants, revokes)
+    }
+
+    fn set_members(
+        &self,
+        py: Python<'_>,
+        group: &str,
+        users: Vec<String>,
+        revokes: bool,
+    ) -> PyResult<()> {
+        set_grants(py, self.lake.get()?, &Grant::members(group, &users), revokes)
+    }
+
+    fn grants(&self, py: Python<'_>) -> PyResult<String> {
+        json(run(py, self.lake.get()?.grants())?)
+    }
+
+    fn grant_history(&self, py: Python<'_>) -> PyResult<String> {
+        json(run(py, self.lake.get()?.grant_history())?)
+    }
+
+    fn confirm_grants(&self, py: Python<'_>) -> PyResult<()> {
+        run(py, self.lake.get()?.confirm_grants())
     }
 
     fn unpin(&self, py: Python<'_>, name: &str) -> PyResult<()> {

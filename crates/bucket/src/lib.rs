@@ -15,6 +15,7 @@ mod folder;
 mod latency;
 mod leaps;
 mod limiter;
+mod loan;
 mod memory;
 mod objects;
 mod open;
@@ -44,6 +45,7 @@ pub use folder::mounts::first_mount_of;
 pub use latency::Latency;
 pub use leaps::Uptime;
 pub use limiter::{CacheShare, ReadLimiter};
+pub use loan::{LentKeys, Loan, Way};
 pub use memory::Memory;
 pub use objects::{Claim, Doubts, Hedging, Objects, Policy, Puts};
 pub use open::{is_switched_on, open, open_in, refuse_credentials};
@@ -105,6 +107,16 @@ pub trait Bucket: Debug + Send + Sync + 'static {
     /// Sends the request that another process has signed, with none of this one's rights.
     async fn redeem(&self, _errand: &Errand, _voucher: &str) -> Result<Redemption, Failure> {
         Ok(Redemption::Foreign)
+    }
+
+    /// How other clients reach it, if it speaks S3. Makes no request.
+    fn way(&self) -> Option<Way> {
+        None
+    }
+
+    /// Has the store's token service lend keys, for another process to use.
+    async fn borrow_keys(&self, _loan: &Loan) -> Result<LentKeys, Failure> {
+        Err(Failure::Rejected("only S3 has a token service".to_owned()))
     }
 
     /// Whether its address is known to mean the same bucket to every signer. In a store with tenants,

@@ -272,7 +272,7 @@ impl Writer {
 
     /// Names this process as the author of the changes that name none.
     fn sign(&self, edits: &mut [Edit]) {
-        let Some(author) = &self.options().author else { return };
+        let Some(author) = self.author() else { return };
         for change in
             edits.iter_mut().filter_map(|it| it.change.as_mut()).filter(|it| it.by.is_none())
         {

@@ -82,7 +82,7 @@ const MOST_NAMED_TABLES: usize = 65_536;
 
 /// Commits to a lake's logs. Clones share everything.
 #[derive(Clone, Debug)]
-pub struct Writer(pub(crate) Arc<Shared>);
+pub struct Writer(pub(crate) Arc<Shared>, Option<Author>);
 
 #[derive(Debug)]
 pub(crate) struct Shared {
@@ -125,7 +125,18 @@ impl Writer {
             overdue: Overdue::new(),
             closing: CancellationToken::new(),
         });
-        Self(shared)
+        Self(shared, None)
+    }
+
+    /// The same writer, but history names this user for what it commits.
+    pub fn acting_for(&self, user: &str) -> Self {
+        let host = self.author().and_then(|it| it.parts()[1]);
+        Self(self.0.clone(), Author::new(user, host.unwrap_or_default()))
+    }
+
+    /// Whom history names for what it commits.
+    pub fn author(&self) -> Option<&Author> {
+        self.1.as_ref().or(self.0.options.author.as_ref())
     }
 
     /// The logs, for reading.

@@ -425,6 +425,7 @@ fn check_bookkeeping(state: &State, tail: &Tail, action: &Action) -> Result<(), 
             require(is_valid_name(&edit.name), Refusal::Malformed)?;
             require(state.catalog.namespaces.get(&edit.name) == edit.from.as_ref(), Refusal::Outrun)
         }
+        Action::Grants(edit) => state.catalog.check_grants(edit),
         Action::NamePin(name, pin) => {
             require(pin.named_by.is_none_or(|by| by >= state.fence.stamp), Refusal::BehindFence)?;
             require(is_valid_name(name), Refusal::Malformed)?;

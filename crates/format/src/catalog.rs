@@ -14,6 +14,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use self::turns::{Standing, Turns};
+use crate::grants::Grants;
 use crate::tenure::Tenures;
 use crate::{
     Answer, Error, Position, Record, Refusal, RequestId, Result, TableId, Ticket, Time, TxnId,
@@ -206,6 +207,9 @@ pub struct Catalog {
     /// The declared namespaces, with their properties.
     #[serde(default, skip_serializing_if = "OrdMap::is_empty")]
     pub namespaces: OrdMap<String, BTreeMap<String, String>>,
+    /// Who may do what through the Iceberg catalog.
+    #[serde(default, skip_serializing_if = "Grants::is_unused")]
+    pub grants: Grants,
     #[serde(with = "pairs")]
     verdicts: OrdMap<TxnId, Verdict>,
     #[serde(with = "pairs")]
@@ -255,9 +259,9 @@ impl Catalog {
         self.verdicts.values()
     }
 
-    /// How many names and verdicts it holds.
+    /// How many names, verdicts and grantees it holds.
     pub fn entries(&self) -> usize {
-        self.names.len() + self.verdicts.len()
+        self.names.len() + self.verdicts.len() + self.grants.grantees()
     }
 
     /// The position of the newest forgotten verdict.
@@ -387,6 +391,8 @@ impl Catalog {
         self.retentions.extend(naming.retention.map(|retention| (naming.table, retention)));
         if naming.to.is_some() {
             self.forget_table(naming.table);
+        } else {
+            self.grants.forget_table(naming.table, verdict.position, *time);
         }
     }
 

@@ -21,6 +21,9 @@ pub const PASSING_WRITES: &str = "passing-writes";
 /// A writer feature that a table's log may require: resolves say when their rows were superseded.
 pub const DATED_RESOLVES: &str = "dated-resolves";
 
+/// A reader feature of the lake log: it has [grants](crate::grants).
+pub const GRANTS: &str = "grants";
+
 /// The features that this release knows. Tables of the first format list those from [`UNDROP`] on,
 /// which in the second format every table has.
 const KNOWN: &[&str] = &[
@@ -28,6 +31,7 @@ const KNOWN: &[&str] = &[
     ADOPTED_FILES,
     PASSING_WRITES,
     DATED_RESOLVES,
+    GRANTS,
     UNDROP,
     "offsets",
     "carried-files",

@@ -25,6 +25,7 @@ mod definition;
 mod digest;
 mod error;
 pub mod feature;
+pub mod grants;
 mod guard;
 mod ids;
 mod inbox;

@@ -184,6 +184,8 @@ pub enum Action {
     ForgetPin(String, u64),
     /// In the lake log: declares, changes or forgets a namespace.
     Namespace(NamespaceEdit),
+    /// In the lake log: grants and revokes.
+    Grants(Arc<crate::grants::GrantEdit>),
     /// In the lake log: forgets the names that were given up before this time.
     ForgetNames(Time),
     /// In the lake log: forgets a dropped table, whose files are gone.

@@ -416,9 +416,10 @@ impl State {
                 commits.extend([self.table.commit(entry.id, change, tables, time, lake)]);
                 Outcome::Saved(self.table.mark)
             }
-            Action::Claim { .. } | Action::NamePin(..) | Action::Namespace(_) => {
-                Outcome::Recorded(self.table.mark)
-            }
+            Action::Claim { .. }
+            | Action::NamePin(..)
+            | Action::Namespace(_)
+            | Action::Grants(_) => Outcome::Recorded(self.table.mark),
             _ => Outcome::Saved(self.table.mark),
         }
     }
@@ -458,6 +459,10 @@ impl State {
             }
             Action::ForgetPin(name, id) => self.catalog.forget_pin(name, *id),
             Action::Namespace(edit) => self.catalog.edit_namespace(edit),
+            Action::Grants(edit) => {
+                self.required.reader_features.insert(crate::feature::GRANTS.to_owned());
+                self.catalog.grants.apply(edit, self.position, self.time);
+            }
             Action::ForgetNames(before) => self.catalog.forget_names(*before),
             Action::Purged(table) => self.catalog.forget_table(*table),
         }

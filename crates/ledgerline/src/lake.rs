@@ -163,7 +163,7 @@ fn with_slash(uri: String) -> String {
 
 /// A handle on a lake. Clones share caches and committers.
 #[derive(Clone)]
-pub struct Lake(Arc<Shared>, Option<Arc<Note>>);
+pub struct Lake(Arc<Shared>, Option<Arc<Note>>, Option<Arc<Writer>>);
 
 struct Shared {
     /// Empty, or ends in a slash.
@@ -257,6 +257,7 @@ impl Lake {
                 handle,
             }),
             None,
+            None,
         )
     }
 
@@ -283,7 +284,7 @@ impl Lake {
 
     /// What commits to them, for the same tools.
     pub fn writer(&self) -> &Writer {
-        &self.0.writer
+        self.2.as_deref().unwrap_or(&self.0.writer)
     }
 
     /// How its commits reach a committer.
@@ -309,7 +310,12 @@ impl Lake {
     /// A handle whose commits also have this note in their history.
     pub fn noting(&self, note: &Note) -> Result<Self> {
         let note = Some(note.after(self.1.as_deref())?).filter(|it| *it != Note::default());
-        Ok(Self(self.0.clone(), note.map(Arc::new)))
+        Ok(Self(self.0.clone(), note.map(Arc::new), self.2.clone()))
+    }
+
+    /// A handle whose commits history puts down to this user.
+    pub fn acting_for(&self, user: &str) -> Self {
+        Self(self.0.clone(), self.1.clone(), Some(self.writer().acting_for(user).into()))
     }
 
     /// The note that its commits have in their history.

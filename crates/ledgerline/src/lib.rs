@@ -39,6 +39,7 @@ mod draft;
 mod dropped;
 mod edit;
 mod ensure;
+pub mod grants;
 mod grown;
 mod history;
 mod index;

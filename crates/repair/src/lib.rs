@@ -16,6 +16,7 @@ mod fences;
 mod files;
 mod floors;
 mod gaps;
+mod grants;
 mod inbox;
 mod losses;
 mod names;
@@ -305,6 +306,7 @@ impl Repair {
         self.lengthen_lake().await?;
         self.restore_names().await?;
         self.give_up_unread_verdicts().await?;
+        Box::pin(self.suspend_grants()).await?;
         Box::pin(self.redo_namings()).await?;
         self.complete_transactions().await?;
         // While a transaction is in only some of its tables, `verify` must go on failing.

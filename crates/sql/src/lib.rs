@@ -19,6 +19,7 @@ mod edits;
 mod engine;
 mod extreme;
 mod frame;
+mod grants;
 mod grouping;
 mod held;
 mod information;

@@ -59,9 +59,9 @@ impl Script {
             (session.transaction().is_some(), false, 0);
         for Statement { kind, .. } in &self.statements {
             match kind {
-                Kind::Query(_) | Kind::ShowTables => {}
+                Kind::Query(_) | Kind::ShowTables | Kind::ShowGrants => {}
                 Kind::Create(create) if create.only_ensures() => {}
-                Kind::Create(_) | Kind::Alter(_) | Kind::Drop { .. } => {
+                Kind::Create(_) | Kind::Alter(_) | Kind::Drop { .. } | Kind::Grant(_) => {
                     return Err(invalid(
                         "a writer and a sequence go with writes of rows: create, alter or drop \
                          tables in another call",
@@ -162,7 +162,10 @@ impl Script {
 }
 
 fn may_write(statement: &Statement) -> bool {
-    !matches!(statement.kind, Kind::Query(_) | Kind::ShowTables | Kind::Begin(_) | Kind::Rollback)
+    !matches!(
+        statement.kind,
+        Kind::Query(_) | Kind::ShowTables | Kind::ShowGrants | Kind::Begin(_) | Kind::Rollback
+    )
 }
 
 pub(crate) fn after_writes(problem: impl std::fmt::Display) -> Error {

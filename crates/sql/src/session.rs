@@ -166,7 +166,9 @@ impl Session {
             (Kind::ShowTables, _) => {
                 Answer::report([("table", names(lake.tables().await?.iter().map(|t| t.name())))])
             }
+            (Kind::ShowGrants, _) => Box::pin(crate::grants::show(lake)).await,
             (_, Scope::Snapshot(_)) => Err(invalid("a snapshot can only be read")),
+            (Kind::Grant(granting), _) => Box::pin(granting.run(lake)).await,
             (Kind::Alter(alter), _) => {
                 alter.run(&lake.noting(&terms.note)?, &engine).await.map(|()| Answer::nothing())
             }

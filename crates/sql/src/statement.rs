@@ -36,6 +36,8 @@ pub(crate) enum Kind {
     Alter(Alter),
     Drop { table: String, if_exists: bool },
     ShowTables,
+    Grant(crate::grants::Granting),
+    ShowGrants,
     Begin(Isolation),
     Commit,
     Rollback,
@@ -59,6 +61,12 @@ fn parse_all(mut parser: Parser<'_>, inputs: &Inputs) -> Result<Vec<Statement>> 
         if parser.peek_token() == Token::EOF {
             return binder.finish().map(|()| statements);
         }
+        if let Some(kind) = crate::grants::parse(&mut parser)? {
+            expect_end(&mut parser)?;
+            let terms = Terms { token: inputs.token.clone(), note: Note::default() };
+            statements.push(Statement { kind, wanted: Wanted::default(), terms });
+            continue;
+        }
         let first = parser.index();
         let mut statement = parser.parse_statement().map_err(invalid)?;
         let statement_text = outline((first..parser.index()).map(|at| &parser.token_at(at).token));
@@ -68,14 +76,19 @@ fn parse_all(mut parser: Parser<'_>, inputs: &Inputs) -> Result<Vec<Statement>> 
             let problem = format!("it has more than {MOST_CONNECTIVES} ANDs and ORs");
             return Err(invalid(format!("{problem}: use IN, or join to the values")));
         }
-        if parser.peek_token() != Token::EOF {
-            parser.expect_token(&Token::SemiColon).map_err(invalid)?;
-        }
+        expect_end(&mut parser)?;
         let mut wanted = Wanted::by(&mut statement)?;
         let kind = classify(statement)?;
         wanted.take_frames(&inputs.tables, kind.target())?;
         statements.push(Statement { kind, wanted, terms });
     }
+}
+
+fn expect_end(parser: &mut Parser<'_>) -> Result<()> {
+    if parser.peek_token() != Token::EOF {
+        parser.expect_token(&Token::SemiColon).map_err(invalid)?;
+    }
+    Ok(())
 }
 
 /// Whether `text` ends in a semicolon that is outside any string or comment.
@@ -175,6 +188,7 @@ impl Kind {
     pub(crate) fn check_place(&self, in_transaction: bool) -> Result<()> {
         match (self, in_transaction) {
             (Self::Begin(_), true) => Err(invalid("a transaction has begun already")),
+            (Self::Grant(_), true) => Err(unsupported("GRANT or REVOKE within a transaction")),
             (Self::Commit | Self::Rollback, false) => Err(invalid("no transaction has begun")),
             (Self::Create(_) | Self::Alter(_) | Self::Drop { .. }, true) => {
                 Err(unsupported("creating, altering or dropping a table within a transaction"))

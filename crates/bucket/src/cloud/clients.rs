@@ -24,6 +24,7 @@ use super::pool::Pool;
 use super::s3::S3;
 use super::settings::{Key, check_followed, invalid, parse, settings};
 use super::signatures::Provider;
+use super::sts::Sts;
 use super::transport::Connector;
 use super::vouchers::Notary;
 use super::{Client, Store, azure_cli, credentials, google};
@@ -110,6 +111,7 @@ fn s3(
     http: Connecting,
     chosen: Chosen,
 ) -> Result<Clients> {
+    let sts = Box::new(Sts::new(&chosen));
     let Chosen { mut settings, credentials, hosts, .. } = chosen;
     let credentials = credentials.map(|it| it as AwsCredentialProvider);
     let given = parse::<S3Key>(options)?.into_iter();
@@ -124,7 +126,16 @@ fn s3(
     let region = get(&settings, S3Key::Region).or(get(&settings, S3Key::DefaultRegion));
     let region = region.unwrap_or(REGION.to_owned());
     settings.retain(|(key, _)| !S3Key::ENDPOINTS.contains(key));
-    let mut recipe = Recipe { url: url.clone(), settings, endpoints, hosts, http, credentials };
+    let mut recipe = Recipe {
+        url: url.clone(),
+        settings,
+        endpoints,
+        hosts,
+        http,
+        credentials,
+        region: region.clone(),
+        sts,
+    };
     // The others share this one's credentials, and the certificates that it has read.
     let (builder, _) = recipe.builder(&region, recipe.endpoints.first())?;
     let first = builder.build().map_err(invalid)?;
@@ -139,10 +150,13 @@ pub struct Recipe {
     url: Url,
     settings: Settings,
     /// Empty for Amazon's own.
-    endpoints: Vec<String>,
-    hosts: Hosts,
+    pub endpoints: Vec<String>,
+    pub hosts: Hosts,
     http: Connecting,
-    credentials: Option<AwsCredentialProvider>,
+    pub credentials: Option<AwsCredentialProvider>,
+    /// As it was given.
+    pub region: String,
+    pub sts: Box<Sts>,
 }
 
 impl Recipe {

@@ -24,6 +24,7 @@ mod raw_keys;
 mod s3;
 mod settings;
 mod signatures;
+mod sts;
 mod transport;
 mod triage;
 mod vouchers;
@@ -44,8 +45,8 @@ use object_store::{
 use url::Url;
 
 use crate::{
-    Bucket, Creation, Env, Errand, Failure, ListStep, Listed, Object, Redemption, Surroundings,
-    Undeleted, is_plain_key,
+    Bucket, Creation, Env, Errand, Failure, LentKeys, ListStep, Listed, Loan, Object, Redemption,
+    Surroundings, Undeleted, Way, is_plain_key,
 };
 use checksums::Checksums;
 use clients::{Clients, Recipe};
@@ -237,6 +238,14 @@ impl Bucket for Cloud {
         }
         let store = self.endpoints().choose(key);
         store.finish(store.put(&path, bytes, PutMode::Overwrite).await.map_err(failure))
+    }
+
+    fn way(&self) -> Option<Way> {
+        self.way_in()
+    }
+
+    async fn borrow_keys(&self, loan: &Loan) -> Result<LentKeys, Failure> {
+        self.assume_role(loan).await
     }
 
     async fn credential(&self) -> Option<[u8; 32]> {

@@ -4,6 +4,7 @@ mod adopt;
 mod backup;
 mod demo;
 mod dropped;
+mod grants;
 mod maintain;
 mod pins;
 mod read;
@@ -62,6 +63,15 @@ pub enum Command {
     Unpin { name: String },
     /// List the pins.
     Pins,
+    /// Give users or groups rights, which the Iceberg catalog goes by.
+    Grant(grants::Rights),
+    /// Undo grants. It returns once no catalog goes by them.
+    Revoke(grants::Rights),
+    /// Put users in a group, or take them out.
+    #[command(subcommand)]
+    Group(grants::Group),
+    /// List the grants and the members of groups.
+    Grants(grants::List),
     /// Say whether the lake is well, and if not, why and what to do. Exits with 1 if it is not.
     Status,
     /// Merge small files, and rewrite those with many deleted rows.
@@ -113,6 +123,8 @@ impl Command {
             Sql(sql) => !sql.prompts(),
             Create(_) | Append(_) | Import(_) | Restore(_) | Rename { .. } | Drop { .. } => true,
             Upsert(_) | Adopt(_) | Undrop(_) | Pin(_) | Unpin { .. } => true,
+            Grant(_) | Revoke(_) | Group(_) => true,
+            Grants(list) => list.confirm,
             _ => false,
         }
     }
@@ -149,6 +161,10 @@ impl Command {
             Self::Pin(command) => command.run(context).await,
             Self::Unpin { name } => pins::unpin(context, &name).await,
             Self::Pins => pins::list(context).await,
+            Self::Grant(command) => command.run(context, false).await,
+            Self::Revoke(command) => command.run(context, true).await,
+            Self::Group(command) => command.run(context).await,
+            Self::Grants(command) => command.run(context).await,
             Self::Adopt(command) => command.run(context).await,
             Self::Import(command) => command.run(context).await,
             Self::Status => status::status(context).await,

@@ -80,7 +80,7 @@ impl Draft {
             replaces: (!conditions.replaces.is_empty())
                 .then(|| Filter::Or(conditions.replaces.clone())),
             premise: self.whole_premise(),
-            by: self.table.lake.writer().options().author.clone(),
+            by: self.table.lake.writer().author().cloned(),
             ..change
         };
         Ok(Some(self.uncopied().into_iter().fold(change, Change::leaving_out)))

@@ -16,6 +16,7 @@ mod distributed;
 mod erasure;
 mod far_client;
 mod forgotten;
+mod grants;
 mod hindsight;
 mod import;
 mod index;

@@ -9,9 +9,11 @@ use async_trait::async_trait;
 use hyper::Method;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::{S3Auth, SecretKey};
-use s3s::{S3Result, s3_error};
+use s3s::dto::{DeleteObjectsInput, ListObjectsV2Input};
+use s3s::{S3Request, S3Result, s3_error};
 
 use super::offered;
+use super::sts::Loan;
 use crate::keys::Keys;
 use crate::server::Caller;
 
@@ -23,7 +25,7 @@ pub struct Access {
 
 impl Access {
     /// The secret of a key, and whether it may write.
-    fn find(&self, id: &str) -> Option<(String, bool)> {
+    pub(super) fn find(&self, id: &str) -> Option<(String, bool)> {
         let Self { keys, .. } = self;
         let roles = [
             (&keys.read_only_access_key_id, &keys.read_only_secret_access_key, false),
@@ -40,7 +42,8 @@ impl Access {
 impl S3Auth for Access {
     async fn get_secret_key(&self, id: &str) -> S3Result<SecretKey> {
         let unknown = || s3_error!(NotSignedUp, "Your account is not signed up");
-        Ok(self.find(id).ok_or_else(unknown)?.0.into())
+        let secret = self.find(id).map(|(secret, _)| secret).or_else(|| self.lent_secret(id));
+        Ok(secret.ok_or_else(unknown)?.into())
     }
 }
 
@@ -50,9 +53,11 @@ impl S3Access for Access {
         let signer = request
             .credentials()
             .ok_or_else(|| s3_error!(AccessDenied, "The request is not signed."))?;
-        if ![Method::GET, Method::HEAD].contains(request.method())
-            && !self.find(&signer.access_key).is_some_and(|(_, may_write)| may_write)
-        {
+        let may_write = match self.find(&signer.access_key) {
+            Some((_, may_write)) => may_write,
+            None => self.check_loan(request)?.may_write,
+        };
+        if ![Method::GET, Method::HEAD].contains(request.method()) && !may_write {
             return Err(s3_error!(AccessDenied, "This key may only read."));
         }
         if let Some(caller) = request.extensions_mut().get::<Arc<Caller>>() {
@@ -64,5 +69,17 @@ impl S3Access for Access {
         }
         let query = request.uri().query().unwrap_or_default();
         offered::check(request.s3_op().name(), query, request.headers())
+    }
+
+    async fn delete_objects(&self, request: &mut S3Request<DeleteObjectsInput>) -> S3Result<()> {
+        let Some(loan) = request.extensions.get::<Arc<Loan>>() else { return Ok(()) };
+        let DeleteObjectsInput { bucket, delete, .. } = &request.input;
+        let mut paths = delete.objects.iter().map(|it| format!("{bucket}/{}", it.key));
+        paths.try_for_each(|path| loan.require("s3:DeleteObject", &path, None))
+    }
+
+    async fn list_objects_v2(&self, request: &mut S3Request<ListObjectsV2Input>) -> S3Result<()> {
+        let Some(loan) = request.extensions.get::<Arc<Loan>>() else { return Ok(()) };
+        loan.require("s3:ListBucket", &request.input.bucket, request.input.prefix.as_deref())
     }
 }

@@ -7,7 +7,9 @@ mod contest;
 mod list;
 mod objects;
 mod offered;
+mod policy;
 mod shed;
+mod sts;
 mod uploads;
 
 use std::sync::Arc;
@@ -34,6 +36,7 @@ pub fn service(node: Arc<Node>, buckets: Vec<String>, keys: &Keys) -> S3Service 
     let mut builder = S3ServiceBuilder::new(Front { node, buckets: buckets.clone() });
     let access = Access { keys: keys.clone(), buckets };
     builder.set_auth(access.clone());
+    builder.set_route(access.clone());
     builder.set_access(access);
     builder.build()
 }

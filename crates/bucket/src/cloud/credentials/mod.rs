@@ -105,6 +105,8 @@ pub struct Chosen {
     pub credentials: Option<Arc<Renewed>>,
     pub hosts: Hosts,
     pub network: Network,
+    /// The endpoint that was given for STS.
+    pub sts: Option<String>,
 }
 
 /// Takes `profile` from among the options, and adds the profile's region and endpoint to them.
@@ -178,11 +180,12 @@ pub fn choose(options: &mut Vec<(String, String)>, then: &mut Surroundings) -> R
         without_profile(&so_far, is_given, instance)?
     };
     let settings = settings(options, then)?;
+    let services = Services::new(get(&so_far, S3Key::StsEndpoint), then, profiles, hosts);
+    let sts = services.sts.clone();
     let Some(source) = source else {
-        return Ok(Chosen { settings, credentials: None, hosts, network });
+        return Ok(Chosen { settings, credentials: None, hosts, network, sts });
     };
 
-    let services = Services::new(get(&so_far, S3Key::StsEndpoint), then, profiles, hosts);
     if !matches!(source, Source::Profile(_)) {
         surroundings.keep_only_aws();
     }
@@ -201,7 +204,7 @@ pub fn choose(options: &mut Vec<(String, String)>, then: &mut Surroundings) -> R
         surroundings,
         process,
     };
-    Ok(Chosen { settings, credentials: Some(shared(origin)), hosts, network })
+    Ok(Chosen { settings, credentials: Some(shared(origin)), hosts, network, sts })
 }
 
 /// AWS's command line prefers the first of these variables, and boto3 the second.

@@ -10,7 +10,7 @@ use crate::cloud::amazon::Hosts;
 /// The endpoints that were given for these very services.
 #[derive(Clone, PartialEq)]
 pub struct Services {
-    sts: Option<String>,
+    pub sts: Option<String>,
     sso: Option<String>,
     oidc: Option<String>,
     hosts: Hosts,
