@@ -133,6 +133,30 @@ async fn shares_that_do_not_add_up_are_refused() {
     assert_eq!(latest(&table).await, [(2, 30), (3, 20)]);
 }
 
+/// As when a job answers a conflict by committing the same shares against the latest version.
+#[tokio::test(start_paused = true)]
+async fn a_row_that_has_gone_is_refused_at_each_step_of_its_going() {
+    for (steps, new) in itertools::iproduct!(0..3, [None, Some((2, 22))]) {
+        let world = World::new(1);
+        let (table, view) = start(&world).await;
+        let stale = [edit(&view, 2, new).await];
+        table.upsert(rows(&[(2, 21)])).await.unwrap();
+        if steps > 0 {
+            table.resolve().await.unwrap();
+        }
+        if steps > 1 {
+            compact(&table).await.unwrap();
+        }
+        let later = table.view(Target::Latest).await.unwrap();
+        let refused = run(&world, &later, plan(Operation::Merge), &stale).await;
+        let count = table.view(Target::Latest).await.unwrap().scan(None, None).unwrap();
+        let found = (latest(&table).await, count.count().await.unwrap());
+        assert_eq!(found, (vec![(1, 10), (2, 21), (3, 30)], 3), "{steps} {new:?}");
+        assert!(refused.unwrap_err().to_string().contains("lacks some of these rows"));
+        run(&world, &later, plan(Operation::Merge), &[edit(&later, 3, None).await]).await.unwrap();
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_key_that_exists_is_found_at_the_end_of_a_long_insert() {
     let world = World::new(1);

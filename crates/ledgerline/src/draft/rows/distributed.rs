@@ -183,19 +183,25 @@ impl Tally {
     }
 
     /// The rows that it takes away, each within the bounds of its file.
+    ///
+    /// Each must be live. Counts and resolves rest on no row being killed twice, and the committer
+    /// checks that only against the commits after `view`.
     async fn removals(&mut self, view: &TableView, read: &Filter) -> Result<Removals> {
         let mut removals = Removals::among(view, &crate::Plan::default());
         let mut files = if self.removed.is_empty() { Vec::new() } else { view.files(read).await? };
         files.retain(|live| self.removed.range_cardinality(live.row_range()) > 0);
-        let (plan, mut strays) = (view.marked_in(files).await?, self.removed.clone());
-        for live in plan.files {
-            strays.remove_range(live.row_range());
-            removals.bounds.insert(live.id, live.file.bounds.clone());
-        }
-        if !strays.is_empty() || !self.removed.is_disjoint(&plan.dead) {
+        // A compacted file's range of ids also spans the dead rows that it has dropped.
+        let (stored, dead, superseded) =
+            futures::try_join!(view.row_ids(&files), view.dead_in(&files), view.superseded())?;
+        let is_superseded = |&(key, id): &_| superseded.is_some_and(|rows| rows.holds(key, id));
+        if !self.removed.is_subset(&stored)
+            || !self.removed.is_disjoint(&dead)
+            || self.taken.iter().any(is_superseded)
+        {
             let (name, version) = (view.table().name(), view.version());
             return Err(invalid(format!("version {version} of {name:?} lacks some of these rows")));
         }
+        removals.bounds.extend(files.into_iter().map(|live| (live.id, live.file.bounds)));
         removals.ids = std::mem::take(&mut self.removed);
         removals.keys.iter_mut().for_each(|keys| keys.append(&mut self.taken));
         Ok(removals)
