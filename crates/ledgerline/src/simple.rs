@@ -14,15 +14,17 @@ use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use itertools::Itertools;
-use ledgerline_data::{Cell, filters, for_each};
+use ledgerline_data::{Cell, KeyHasher, filters, for_each};
 use ledgerline_format::{Type, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bounds, Condition, Filter, Formula, Plannable, Predicate, Result, Shape, Time, invalid,
+    Bounds, Condition, Filter, Formula, Named, Plannable, Predicate, Result, Shape, Time, invalid,
 };
 
 const DEEPEST: usize = 32;
+/// Lists for several of the key's columns are multiplied out to no more keys than this.
+const MOST_KEYS: usize = 1 << 20;
 
 /// How a column's value must stand to a constant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -152,6 +154,19 @@ fn is_past(cell: Cell<'_>, end: &Bound<Value>, side: Ordering) -> bool {
     }
 }
 
+/// The one value in a range, if it has no other.
+fn point(range: &Range) -> Option<&Value> {
+    match range {
+        (Included(low), Included(high)) if low == high => Some(low),
+        _ => None,
+    }
+}
+
+/// None if any list is missing.
+fn concat<T>(lists: impl Iterator<Item = Option<Vec<T>>>) -> Option<Vec<T>> {
+    Some(lists.collect::<Option<Vec<_>>>()?.into_iter().flatten().collect())
+}
+
 fn gaps(ranges: Vec<Range>) -> Vec<Range> {
     let beside = |end| match end {
         Included(value) => Some(Excluded(value)),
@@ -187,6 +202,39 @@ impl Test {
         }
     }
 
+    /// Values of which a row must have one in `column` to pass, if it lists them.
+    fn listed(&self, column: &str) -> Option<Vec<&Value>> {
+        match self {
+            Self::All(parts) => {
+                parts.iter().filter_map(|it| it.listed(column)).min_by_key(Vec::len)
+            }
+            Self::Any(parts) => concat(parts.iter().map(|it| it.listed(column))),
+            Self::Within(name, ranges) if name == column => ranges.iter().map(point).collect(),
+            Self::Within(..) | Self::Null(..) => None,
+        }
+    }
+
+    /// The hashes of keys of which a row must have one to pass, if it lists them.
+    fn keys(&self, shape: &Shape) -> Option<Vec<u128>> {
+        let product = || {
+            let lists: Vec<_> =
+                shape.key().map(|it| self.listed(&it.name)).collect::<Option<_>>()?;
+            let count = lists.iter().map(Vec::len).fold(1, usize::saturating_mul);
+            let hash = |values: Vec<&Value>| {
+                let mut hasher = KeyHasher::default();
+                values.into_iter().for_each(|value| hasher.add(value.into()));
+                hasher.finish()
+            };
+            (count <= MOST_KEYS)
+                .then(|| lists.into_iter().multi_cartesian_product().map(hash).collect())
+        };
+        match self {
+            Self::Any(parts) => concat(parts.iter().map(|it| it.keys(shape))),
+            Self::All(parts) => parts.iter().find_map(|it| it.keys(shape)).or_else(product),
+            Self::Within(..) | Self::Null(..) => product(),
+        }
+    }
+
     fn filter(&self, shape: &Shape) -> Result<Filter> {
         let each = |all: &[Self]| all.iter().map(|it| it.filter(shape)).collect::<Result<Vec<_>>>();
         Ok(match self {
@@ -198,11 +246,9 @@ impl Test {
             }
             Self::Within(column, ranges) => {
                 let field = shape.column(column)?;
-                filters::any(ranges.iter().map(|range| match range {
-                    (Included(low), Included(high)) if low == high => {
-                        filters::equals(shape, field, low)
-                    }
-                    (low, high) => filters::between(field, low.clone(), high.clone()),
+                filters::any(ranges.iter().map(|range| match point(range) {
+                    Some(value) => filters::equals(shape, field, value),
+                    None => filters::between(field, range.0.clone(), range.1.clone()),
                 }))
             }
         })
@@ -291,6 +337,15 @@ impl Condition for Planned {
 
     fn covers(&self, bounds: &Bounds) -> bool {
         !self.rest.may_match(bounds)
+    }
+
+    fn named_keys(&self, shape: &Shape) -> Named {
+        Named::Keys(self.only_keys(shape).unwrap_or_default())
+    }
+
+    fn only_keys(&self, shape: &Shape) -> Option<Vec<u128>> {
+        shape.key().next()?;
+        Some(self.test.keys(shape)?.into_iter().sorted_unstable().dedup().collect())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline::{CompactOptions, Effort, Error, Isolation, VacuumOptions};
+use ledgerline::{CompactOptions, Effort, Error, Isolation, TableOptions, VacuumOptions, Where};
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_data::key_hashes;
@@ -149,6 +149,47 @@ async fn whatever_names_a_key_reads_only_that_key_s_file() {
 
     let open = table.scan(ScanOptions::matching(sql("id = 31 OR kg = 32"))).await.unwrap();
     assert_eq!(pairs(&open).await, [(31, 31), (32, 32)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_condition_with_no_sql_uses_the_index_if_it_gives_whole_keys() {
+    use Where::{And, Not, Or};
+    let world = World::new(1);
+    let (key, properties) = (["id", "kg"], [("carry-files".to_owned(), "false".to_owned())].into());
+    let options = TableOptions { key: key.map(String::from).into(), properties, ..<_>::default() };
+    let lake = process(world.bucket.clone(), &world.env);
+    let table = lake.create_table("t", &rows(&[]).schema(), &options).await.unwrap();
+    for file in 0..10 {
+        let pairs = Vec::from_iter((file..60).step_by(10).flat_map(|id| [(id, 0), (id, 1)]));
+        table.append(rows(&pairs)).await.unwrap();
+    }
+    table.index_keys().await.unwrap();
+    let among = |column: &str, values: &[i64]| {
+        Where::In(column.to_owned(), Arc::new(Int64Array::from(values.to_vec())))
+    };
+    let (id, kg) = (|ids| among("id", ids), |kgs| among("kg", kgs));
+    let row = |ids, kgs| And(vec![id(ids), kg(kgs)]);
+    for (condition, same, files) in [
+        (row(&[25], &[1]), "id = 25 AND kg = 1", 1),
+        (row(&[25, 36], &[0, 1]), "id IN (25, 36)", 2),
+        (Or(vec![row(&[25], &[1]), row(&[35], &[0])]), "(id, kg) IN ((25, 1), (35, 0))", 1),
+        (And(vec![Or(vec![id(&[25]), id(&[45])]), kg(&[0])]), "id IN (25, 45) AND kg = 0", 1),
+        (row(&[25], &[]), "false", 0),
+        (id(&[25]), "id = 25", 10),
+        (Or(vec![row(&[25], &[1]), id(&[36])]), "id = 25 AND kg = 1 OR id = 36", 10),
+        (And(vec![id(&[25]), Not(Box::new(kg(&[1])))]), "id = 25 AND kg = 0", 10),
+    ] {
+        let view = table.view(Target::Latest).await.unwrap();
+        let expected = pairs(&view.scan(None, only(same)).unwrap()).await;
+        let scan = view.scan(None, Some(Arc::new(condition))).unwrap();
+        assert_eq!(data_files_read(&world, pairs(&scan)).await, (expected, files), "{same}");
+    }
+
+    // A delete then claims its key, whether or not a row has it.
+    let transaction = lake.transaction(Isolation::default());
+    transaction.join(&table).unwrap().delete(Arc::new(row(&[25, 99], &[1]))).await.unwrap();
+    table.upsert(rows(&[(99, 1)])).await.unwrap();
+    assert!(matches!(transaction.commit().await, Err(Error::Conflict { .. })));
 }
 
 #[tokio::test(start_paused = true)]
