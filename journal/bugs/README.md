@@ -797,3 +797,4 @@ One that is marked open may be so only in part, and its file says which.
 - [Parts waited 400 ms at a relay that had just joined](parts-waited-at-a-new-relay.md)
 - [The backlog of a full link outlasts its surge](a-full-links-backlog-outlasts-its-surge.md)
 - [A cleaner that had been outrun reported damage](an-outrun-cleaner-reported-damage.md)
+- [Staged edits killed a row that had already gone](staged-edits-killed-a-row-that-had-gone.md)
