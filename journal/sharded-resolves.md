@@ -1,10 +1,7 @@
 # Maintainers share one table
 
-**This is not in the product.** The commit "Let maintainers share a table by shards of its keys" has it, with its specification, and the next commit takes it out.
-It passed the model, the simulation and its tests in simulated time, before the key index's parts got directories. It has had no run of real processes, no timing and no attack. That commit's workload `sharded-changes` is for the first two.
-
-**The problem.** One maintainer resolves a whole table. [From memory](resolving-from-memory.md) that takes 30 bytes a row. Otherwise it takes the key index, whose copy on local disk ends at 1.4 billion rows, and which names files, so that each compaction has to be indexed before a resolve can use it.
-The log also refuses any resolve that has missed another, so a second maintainer adds nothing.
+**The problem.** One maintainer resolved a whole table. [From memory](resolving-from-memory.md) that takes 30 bytes a row. Otherwise it took the key index, whose copy on local disk ends at 1.4 billion rows, and which names files, so that each compaction had to be indexed before a resolve could use it.
+The log also refused any resolve that had missed another, so a second maintainer added nothing.
 
 The options below were weighed by reasoning. Only the chosen ones were built.
 
@@ -42,7 +39,7 @@ Sharing has a price. Every maintainer follows the whole log and hashes every new
 
 The files are parts of the key index, with their checksums. A file that cannot be read back costs the map, which is read again from the table. Each has another limit, so that they do not all come due at once.
 
-**What is left.** Two maintainers may resolve less than 1.8 times what one does, since each reads all the new rows. A maintainer that starts, or takes over, reads the whole key column, which is 160 GB for ten billion UUIDs. It could read its own range of the key index instead. Lookups still use that index, and one maintainer still builds it.
+**What is left.** A maintainer that starts, or takes over, reads the whole key column, which is 160 GB for ten billion UUIDs. It could read its own range of the key index instead. Lookups still use that index, and one maintainer still builds it.
 
 ## The feature
 

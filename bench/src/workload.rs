@@ -148,6 +148,8 @@ pub struct Merges {
 #[serde(deny_unknown_fields)]
 pub struct Upkeep {
     pub maintainers: usize,
+    pub key_memory_mb: u64,
+    pub key_disk_mb: u64,
     pub compactors: usize,
     pub compact_every_s: f64,
     pub vacuum_every_s: f64,

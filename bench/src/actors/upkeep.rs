@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use futures::FutureExt;
 use ledgerline::{CompactOptions, CompactReport, Lake, VacuumOptions, VacuumReport};
-use ledgerline_maintain::{MaintainReport, Maintainer};
+use ledgerline_maintain::{KeyRoom, MaintainReport, Maintainer};
 
 use super::{Process, together};
 use crate::record::{Chore, Record};
@@ -27,6 +27,10 @@ pub async fn upkeep(process: &Arc<Process>) -> Result<()> {
 /// All that it did is written down at the end, as one compaction and one cleanup.
 async fn maintain(process: Arc<Process>) -> Result<()> {
     let (plan, maintainer) = (&process.plan, Maintainer::new(&process.cleaners_lake()?));
+    let [memory, disk] = [plan.workload.upkeep.key_memory_mb, plan.workload.upkeep.key_disk_mb]
+        .map(|mb| mb * 1_000_000);
+    let maintainer =
+        if memory + disk > 0 { maintainer.with_room(KeyRoom { memory, disk }) } else { maintainer };
     let (began, end) = (plan.now(), plan.sleep_until(plan.workload.duration_s));
     let failure = process.in_time(maintainer.run(end)).await.err();
     let MaintainReport { compaction, vacuum, failures, .. } = maintainer.report();

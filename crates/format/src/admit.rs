@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::conflict::{self, Reason, Unfetched};
+use crate::feature::SHARDED_RESOLVES;
 use crate::{
     Action, Basis, Change, Definition, Entry, Fence, Operation, Record, Refusal, Request, Ruling,
-    State, Swept, Tail, Time, Token, Undecided, Verdict, Version, Write, is_valid_name,
+    Scope, State, Swept, Tail, Time, Token, Undecided, Verdict, Version, Write, is_valid_name,
 };
 
 /// No commit's time is further than this before its request's stamp, whatever the clocks do.
@@ -206,7 +207,8 @@ pub fn check_write(
         if let (Operation::Restore(version), Some(basis)) = (change.operation, basis) {
             require(version <= basis.version, Refusal::Malformed)?;
         }
-        require(change.resolves <= basis.map(|basis| basis.version), Refusal::Malformed)?;
+        let through = change.scope().map(|scope| scope.through);
+        require(through <= basis.map(|basis| basis.version), Refusal::Malformed)?;
         check_change(state, change)?;
     }
     require(basis.is_none() || state.table.exists(), Refusal::NoTable)?;
@@ -296,10 +298,12 @@ fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
     }
     table.check_offsets(change)?;
     change.offsets.iter().try_for_each(|offsets| state.check_places(offsets))?;
-    if let Some(version) = change.resolves {
+    if let Some(Scope { shards, through }) = change.scope() {
+        let is_known = change.sharded.is_none() || state.required.has(SHARDED_RESOLVES);
+        require(is_known, Refusal::Malformed)?;
         // The rows that another has marked since may be compacted away, and must not die twice.
-        let outrun = Refusal::Conflict(table.last_resolve, Reason::SameRow);
-        require(table.last_resolve <= version, outrun)?;
+        let last = table.last_resolve_of(shards);
+        require(last <= through, Refusal::Conflict(last, Reason::SameRow))?;
     }
     let follows =
         |next: &Arc<Definition>| next.revision.checked_sub(1) == Some(definition.revision);

@@ -10,7 +10,9 @@ use bytes::Bytes;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Attached, Bounds, KEYS_PER_OBJECT, KeySet, LiveFile, Piece, RowId, Set, Version};
+use crate::{
+    Attached, Bounds, KEYS_PER_OBJECT, KeySet, LiveFile, Piece, RowId, Set, Shards, Version,
+};
 
 /// The 128-bit hashes of some keys. Stored ascending and little-endian. Cheap to clone.
 #[derive(Clone, Debug, Default)]
@@ -37,26 +39,26 @@ impl KeyHashes {
 pub enum Among<'a> {
     /// These, which ascend.
     Keys(&'a [u128]),
-    /// All in a range.
-    Range(RangeInclusive<u128>),
+    /// All in a range that are in some shards.
+    Range(RangeInclusive<u128>, Shards),
 }
 
 impl Among<'static> {
-    /// So many equal ranges, which together have every hash.
-    pub fn slices(count: u64) -> impl Iterator<Item = Self> {
+    /// So many equal ranges, which together have every hash of some shards.
+    pub fn slices(count: u64, shards: Shards) -> impl Iterator<Item = Self> {
         let count = u128::from(count);
         let start = move |slice| u128::MAX / count * slice;
         let end = move |slice| if slice + 1 == count { u128::MAX } else { start(slice + 1) - 1 };
-        (0..count).map(move |slice| Self::Range(start(slice)..=end(slice)))
+        (0..count).map(move |slice| Self::Range(start(slice)..=end(slice), shards))
     }
 }
 
 impl Among<'_> {
-    /// The lowest that is no lower than this.
+    /// The lowest that is no lower than this, whatever its shard.
     pub fn first_from(&self, low: u128) -> Option<u128> {
         match self {
             Self::Keys(keys) => keys.get(keys.partition_point(|key| *key < low)).copied(),
-            Self::Range(range) => Some(low.max(*range.start())).filter(|it| it <= range.end()),
+            Self::Range(range, _) => Some(low.max(*range.start())).filter(|it| it <= range.end()),
         }
     }
 
@@ -68,9 +70,10 @@ impl Among<'_> {
                 let (few, many) = if keys.len() < all.len() { (*keys, all) } else { (all, *keys) };
                 few.iter().copied().filter(|key| many.binary_search(key).is_ok()).collect()
             }
-            Self::Range(range) => {
+            Self::Range(range, shards) => {
                 let rest = all[all.partition_point(|key| key < range.start())..].iter();
-                rest.copied().take_while(|key| key <= range.end()).collect()
+                let within = rest.copied().take_while(|key| key <= range.end());
+                within.filter(|key| shards.has(Shards::of(*key))).collect()
             }
         }
     }

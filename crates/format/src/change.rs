@@ -14,8 +14,8 @@ use crate::layout::{self, Area};
 use crate::note::{Author, Note};
 use crate::{
     Attached, Bounds, ByKey, Definition, FileId, FileName, Filter, Guard, IdSet, KeySet, LeftOut,
-    List, Offsets, Position, Premise, RequestId, RowId, SetEdit, SupersededAt, Table, TableId,
-    Time, Version, Within,
+    List, Offsets, Position, Premise, RequestId, RowId, Scope, SetEdit, SupersededAt, Table,
+    TableId, Time, Version, Within,
 };
 
 /// Where a data file lies.
@@ -237,6 +237,10 @@ pub struct Change {
     /// For [`Operation::Resolve`]: `kill` has all that changes by key up to this version superseded.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub resolves: Option<Version>,
+    /// In a resolve, if its log requires [`crate::feature::SHARDED_RESOLVES`]: `kill` has only the
+    /// rows of this scope. Its committer then sets `resolves`, to the version that all shards have reached.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sharded: Option<Scope>,
     /// In a resolve, if its log requires [`crate::feature::DATED_RESOLVES`]: when each of those was.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub superseded_at: Option<Attached<SupersededAt>>,
@@ -328,7 +332,7 @@ impl Change {
             && self.kill.is_none()
             && self.retire.is_none()
             && self.keys.is_none()
-            && self.resolves.is_none()
+            && self.scope().is_none()
             && self.replaces.is_none())
     }
 
@@ -399,9 +403,10 @@ impl Change {
             && (self.definition.is_some()
                 || !matches!(self.operation, Operation::Create | Operation::Undrop))
             && (self.inserts.is_none() || self.only_adds_claimed_rows())
-            && self.resolves.is_some() == (self.operation == Operation::Resolve)
-            && (self.superseded_at.is_none() || self.resolves.is_some() && self.kill.is_some())
-            && (self.resolves.is_none() || self.add.is_empty() && self.remove.is_empty())
+            && self.scope().is_some() == (self.operation == Operation::Resolve)
+            && self.sharded.is_none_or(|it| !it.shards.is_empty() && self.resolves.is_none())
+            && (self.superseded_at.is_none() || self.scope().is_some() && self.kill.is_some())
+            && (self.scope().is_none() || self.add.is_empty() && self.remove.is_empty())
             && (self.by_key.is_none() || !self.needs_basis() && !self.operation.keeps_rows())
             && (self.left_out.is_none() || self.by_key.is_some())
             && !self.nests_too_deep()

@@ -24,6 +24,9 @@ pub const DATED_RESOLVES: &str = "dated-resolves";
 /// A reader feature of the lake log: it has [grants](crate::grants).
 pub const GRANTS: &str = "grants";
 
+/// A writer feature that a table's log may require: a resolve may be of only some shards.
+pub const SHARDED_RESOLVES: &str = "sharded-resolves";
+
 /// The features that this release knows. Tables of the first format list those from [`UNDROP`] on,
 /// which in the second format every table has.
 const KNOWN: &[&str] = &[
@@ -32,6 +35,7 @@ const KNOWN: &[&str] = &[
     PASSING_WRITES,
     DATED_RESOLVES,
     GRANTS,
+    SHARDED_RESOLVES,
     UNDROP,
     "offsets",
     "carried-files",

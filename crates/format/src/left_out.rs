@@ -79,6 +79,9 @@ impl Change {
 
     /// What the log holds of it, once its conditions have been met.
     pub(crate) fn accepted(self: &Arc<Self>, table: &Table, has_basis: bool) -> Arc<Self> {
+        if let Some(scope) = self.sharded {
+            return Arc::new(Self { resolves: table.resolved_after(scope), ..Self::clone(self) });
+        }
         let has_conditions = self.guard.is_some() || self.is_row_by_row || self.lock.is_some();
         let has_read = has_basis && self.operation == Operation::Append;
         if self.by_key.is_none() && self.premise.is_none() && !has_conditions && !has_read {

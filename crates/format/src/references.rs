@@ -142,6 +142,7 @@ impl Change {
             guard: _,
             appended: _,
             resolves: _,
+            sharded: _,
             taken: _,
             replaces: _,
             definition: _,

@@ -83,7 +83,7 @@ impl Lag {
 pub enum Hindsight {
     /// It takes none of them out of a resolver's sight.
     Nothing,
-    /// It marks those that were superseded up to this version, and are not dead yet.
+    /// It marks some, and leaves none unmarked that were superseded up to this version.
     Resolves(Version),
     /// It may take some away unmarked, as a restore and a repair do. No later resolve can be trusted.
     Lost,
@@ -92,10 +92,10 @@ pub enum Hindsight {
 impl Change {
     /// What it means to such a reader.
     pub fn hindsight(&self) -> Hindsight {
-        match (self.operation, self.resolves) {
-            (_, Some(version)) => Hindsight::Resolves(version),
-            (Operation::Compact, _) => Hindsight::Nothing,
-            (Operation::Restore(_), _) => Hindsight::Lost,
+        match self.operation {
+            Operation::Resolve => Hindsight::Resolves(self.resolves.unwrap_or_default()),
+            Operation::Compact => Hindsight::Nothing,
+            Operation::Restore(_) => Hindsight::Lost,
             _ if self.remove.is_empty() => Hindsight::Nothing,
             _ => Hindsight::Lost,
         }

@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::subscriber::Subscriber;
 use crate::{
-    Change, ColumnId, Commit, Definition, FileId, FileName, Lag, Lock, Mark, Operation, Pin,
-    Position, RequestId, Reservations, RowId, SavedOffsets, Swept, TableId, Time, Version, pairs,
+    Change, ColumnId, Commit, Definition, FileId, FileName, Lag, LastResolve, Lock, Mark,
+    Operation, Pin, Position, RequestId, Reservations, RowId, SavedOffsets, Swept, TableId, Time,
+    Version, pairs,
 };
 
 /// What a table remembers of a named writer.
@@ -68,6 +69,9 @@ pub struct Table {
     /// The last commit that resolved changes by key, which a restore does too.
     #[serde(default)]
     pub last_resolve: Version,
+    /// The same for each shard, unless the last was of them all.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sharded: Vec<LastResolve>,
     /// Present while a change by key is unresolved. An older release's checkpoint drops it, so it is only advice.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lag: Option<Lag>,
@@ -222,9 +226,7 @@ impl Table {
             self.last_row_change = version;
         }
         self.lag = Lag::after(self.lag, change, self.mark);
-        if matches!(change.operation, Operation::Resolve | Operation::Restore(_)) {
-            self.last_resolve = version;
-        }
+        self.note_resolve(change);
         if let Operation::Restore(_) = change.operation {
             self.restores.insert(version);
         }

@@ -78,6 +78,9 @@ pub struct Upkeep {
     pub failures: Vec<Failing>,
     /// How many tables' writers it is slowing.
     pub throttled: u64,
+    /// The tables that are too much for one resolver, and so are every maintainer's.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub shared: Vec<TableId>,
 }
 
 /// A log that a maintainer keeps failing to look after.

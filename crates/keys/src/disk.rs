@@ -38,6 +38,13 @@ impl Local {
         self.part.bytes(&self.part.all_blocks()).end
     }
 
+    /// All its entries. None if the disk has failed.
+    pub fn entries(&self) -> Option<Vec<Entry>> {
+        let (mut file, mut bytes) = (self.file.lock(), Vec::new());
+        file.rewind().and_then(|()| file.read_to_end(&mut bytes)).ok()?;
+        Some(self.part.open(&self.part.all_blocks(), &bytes).ok()?.entries().collect())
+    }
+
     /// The entries of some ascending hashes. None if the disk has failed.
     pub fn find(&self, hashes: &[u128]) -> Option<Vec<Entry>> {
         let (mut file, mut bytes, mut found) = (self.file.lock(), Vec::new(), Vec::new());
@@ -55,6 +62,12 @@ impl Local {
     }
 }
 
+/// How much room there is for temporary files.
+pub fn free_bytes() -> u64 {
+    let disk = rustix::fs::statvfs(tempfile::env::temp_dir());
+    disk.map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
 /// The copies that a process keeps. It keeps none until it is allowed some room.
 #[derive(Debug, Default)]
 pub struct Disk(Mutex<Kept>);
@@ -69,9 +82,7 @@ struct Kept {
 impl Disk {
     /// It never takes more than half of what is free now.
     pub fn allow(&self, bytes: u64) {
-        let disk = rustix::fs::statvfs(tempfile::env::temp_dir());
-        let free = disk.map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));
-        self.0.lock().most_bytes = bytes.min(free / 2);
+        self.0.lock().most_bytes = bytes.min(free_bytes() / 2);
     }
 
     /// A full disk takes no more, since lookups that cycle through too many parts would otherwise

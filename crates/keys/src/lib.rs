@@ -11,7 +11,7 @@
 //! `spec/format-index.md` is the specification.
 //!
 //! `part`, `directory` and `root` are the formats and their rules, with no I/O. `store` and `disk` move parts.
-//! `lookup`, `build` and `check` are what an [`Index`] does. `memory` is a resolver's own map of keys.
+//! `lookup`, `build` and `check` are what an [`Index`] does. `row_map` and `slice` are a resolver's own map of keys.
 
 #![warn(clippy::disallowed_methods)]
 
@@ -20,9 +20,10 @@ mod check;
 mod directory;
 mod disk;
 mod lookup;
-mod memory;
 mod part;
 mod root;
+mod row_map;
+mod slice;
 mod sort;
 mod store;
 
@@ -42,10 +43,11 @@ use crate::disk::Disk;
 use crate::root::Root;
 use crate::store::Store;
 
+pub use disk::free_bytes;
 pub use lookup::{Found, Reuse};
-pub use memory::RowMap;
 pub use part::Entry;
 pub use root::Live;
+pub use row_map::RowMap;
 
 /// A handle remembers so many tables' indexes, besides those that are in use.
 const MOST_OPEN: usize = 1024;

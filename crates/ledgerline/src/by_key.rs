@@ -13,7 +13,7 @@ use ledgerline_data::memory::check_keys;
 use ledgerline_data::{
     Keys, ROW_ID_COLUMN, Reader, Superseded, Task, compute, key_hashes, row_ids,
 };
-use ledgerline_format::{Among, IdSet, KEYS_PER_OBJECT, LEASE, RowId, Unresolved};
+use ledgerline_format::{Among, IdSet, KEYS_PER_OBJECT, LEASE, RowId, Shards, Unresolved};
 use ledgerline_keys::Found;
 use ledgerline_log::Patience;
 use tokio::sync::OnceCell;
@@ -168,20 +168,26 @@ impl TableView {
     /// Looks for the superseded rows that are not dead, in some files or in all.
     pub(crate) async fn find_superseded(&self, files: Option<&[LiveFile]>) -> Result<IdSet> {
         let mut all = IdSet::new();
-        for slice in self.slices(MOST_KEYS_HELD)? {
+        for slice in self.slices(MOST_KEYS_HELD, Shards::ALL)? {
             let (rows, _) = self.superseded_among(slice, files).await?;
             all |= set_of(rows.into_iter().map(|(_, id)| id).collect());
         }
         Ok(all)
     }
 
-    /// Ranges of hashes that each have about so many of its unresolved keys. None stands for all.
-    pub(crate) fn slices(&self, most_keys: u64) -> Result<Vec<Option<Among<'static>>>> {
+    /// Ranges of hashes that each have about so many unresolved keys of some shards. None stands for all.
+    pub(crate) fn slices(
+        &self,
+        most_keys: u64,
+        shards: Shards,
+    ) -> Result<Vec<Option<Among<'static>>>> {
         /// So that a damaged count cannot keep a search going for ever.
         const MOST: u64 = 4096;
-        let count = self.view.backlog().div_ceil(most_keys).clamp(1, MOST);
-        check_keys(self.view.backlog() / count)?;
-        Ok(Among::slices(count).map(|slice| (count > 1).then_some(slice)).collect())
+        let count = shards.share_of(self.view.backlog()).div_ceil(most_keys).clamp(1, MOST);
+        check_keys(shards.share_of(self.view.backlog()) / count)?;
+        Ok(Among::slices(count, shards)
+            .map(|slice| (count > 1 || shards != Shards::ALL).then_some(slice))
+            .collect())
     }
 
     /// The hash and id of each such row of one of those slices, and the changes with its keys.

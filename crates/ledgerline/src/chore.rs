@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_format::{Action, FileId, IdSet, LEASE, Reservation, State, Throttle, Time};
+use ledgerline_format::{Action, FileId, IdSet, LEASE, Reservation, Shards, State, Throttle, Time};
 use ledgerline_log::Head;
 use tokio::time::{Instant, sleep};
 
@@ -13,6 +13,8 @@ use crate::{Result, Table, Version};
 
 /// No file has an id from this on, so each can stand for a chore.
 pub const FIRST_CHORE_ID: FileId = FileId::MAX - 255;
+const FIRST_SEAT_ID: FileId = FIRST_CHORE_ID;
+const FIRST_SHARD_ID: FileId = FIRST_SEAT_ID + Shards::COUNT as u64;
 const RENEW_EVERY: Duration = Duration::from_secs(LEASE.as_secs() / 3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,23 +28,58 @@ pub enum Chore {
     Index,
     /// Slowing the writers until their small files have been merged.
     ThrottleFiles,
+    /// Resolving some shards again and again, beside other maintainers.
+    Share(Seat),
+}
+
+/// One maintainer's place among those that share the resolving of a table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seat {
+    /// Tells it from the others, even while it has no shard. It is below [`Shards::COUNT`].
+    pub number: u32,
+    /// Those that it answers for.
+    pub shards: Shards,
+}
+
+impl Seat {
+    /// Those that are in force, each with the id of its reservation.
+    pub fn all(state: &State, now: Time) -> Vec<(u64, Self)> {
+        let seats =
+            state.table.reserved.in_force(now).filter_map(|(Reservation { id, files, .. }, _)| {
+                let from = |first| {
+                    (0..Shards::COUNT).filter(move |at| files.contains(first + u64::from(*at)))
+                };
+                Some((
+                    *id,
+                    Self {
+                        number: from(FIRST_SEAT_ID).next()?,
+                        shards: from(FIRST_SHARD_ID).collect(),
+                    },
+                ))
+            });
+        seats.collect()
+    }
 }
 
 impl Chore {
     /// The ids that are reserved for it.
-    fn ids(self) -> &'static [FileId] {
+    fn ids(self) -> IdSet {
         match self {
-            Self::ResolveOnce => &[FileId::MAX],
-            Self::KeepResolving => &[FileId::MAX, FileId::MAX - 1],
-            Self::Index => &[FileId::MAX - 2],
-            Self::ThrottleFiles => &[FileId::MAX - 3],
+            Self::ResolveOnce => [FileId::MAX].into(),
+            Self::KeepResolving => [FileId::MAX, FileId::MAX - 1].into(),
+            Self::Index => [FileId::MAX - 2].into(),
+            Self::ThrottleFiles => [FileId::MAX - 3].into(),
+            Self::Share(Seat { number, shards }) => {
+                let shards = shards.iter().map(|shard| FIRST_SHARD_ID + u64::from(shard));
+                shards.chain([FIRST_SEAT_ID + u64::from(number)]).collect()
+            }
         }
     }
 
     /// The reservation by which somebody is doing it.
     pub fn holder(self, state: &State, now: Time) -> Option<&Reservation> {
         let mut held = state.table.reserved.in_force(now).map(|(reservation, _)| reservation);
-        held.find(|it| self.ids().iter().all(|id| it.files.contains(*id)))
+        held.find(|it| self.ids().is_subset(&it.files))
     }
 }
 
@@ -93,6 +130,14 @@ impl Lease {
         Ok(is_granted)
     }
 
+    /// Holds it for another chore from now on, in place of the last.
+    pub async fn hold_for(&mut self, chore: Chore) -> Result<bool> {
+        if std::mem::replace(&mut self.chore, chore) != chore {
+            self.asked.iter_mut().for_each(|(_, _, is_granted)| *is_granted = false);
+        }
+        self.hold(None).await
+    }
+
     /// Renews it while some work lasts, and then gives it up.
     pub async fn during<T>(&mut self, work: impl Future<Output = T>) -> T {
         let throttle = self.asked.and_then(|(_, throttle, _)| throttle);
@@ -114,12 +159,12 @@ impl Lease {
     /// Gives it up, if it may be held. If this fails, it lapses by itself.
     pub async fn release(&mut self) {
         if self.asked.take().is_some() {
-            let _ = self.reserve(&[], None).await;
+            let _ = self.reserve(IdSet::new(), None).await;
         }
     }
 
-    async fn reserve(&self, ids: &[FileId], throttle: Option<Throttle>) -> Result<bool> {
-        let (id, files, writer) = (self.id, IdSet::from_iter(ids), self.table.lake.writer());
+    async fn reserve(&self, files: IdSet, throttle: Option<Throttle>) -> Result<bool> {
+        let (id, writer) = (self.id, self.table.lake.writer());
         let reservation = Reservation { id, files, seen: Version::MAX, lock: None, throttle };
         Ok(Box::pin(writer.record(self.table.id.into(), Action::Reserve(reservation)))
             .await?

@@ -151,6 +151,13 @@ impl TableView {
         stream::iter(groups(files, window)).map(plan).buffered(2).boxed()
     }
 
+    /// The same for a reader who leaves out only the rows that are marked dead.
+    pub fn marked_plans(&self, files: Vec<LiveFile>) -> BoxStream<'static, Result<Plan>> {
+        let window = self.table().lake.logs().manifests().dead_window(&self.view.base.manifest);
+        let window = window.filter(|window| are_apart(&files, *window)).or(Some(u64::MAX));
+        self.plans(files, Gone { window, ..Gone::default() })
+    }
+
     /// Streams the live rows of some of the files that [`Self::plan_scan`] gave.
     pub fn read_without(&self, reader: Reader, files: Vec<LiveFile>, gone: Gone) -> Batches {
         let view = self.clone();

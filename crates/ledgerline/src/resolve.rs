@@ -1,11 +1,12 @@
 //! Marking as dead the rows that changes by key have superseded.
 
+use ledgerline_commit::explain;
 use ledgerline_data::compute;
 use ledgerline_data::memory::Allowance;
-use ledgerline_format::feature::DATED_RESOLVES;
+use ledgerline_format::feature::{DATED_RESOLVES, SHARDED_RESOLVES};
 use ledgerline_format::upgrade::Required;
 use ledgerline_format::{
-    Action, Attached, Basis, Change, RowId, SupersededAt, Unresolved, backlog_weight,
+    Action, Attached, Basis, Change, RowId, Scope, Shards, SupersededAt, Unresolved, backlog_weight,
 };
 use ledgerline_manifest::{detach_large_sets, inline_set_bytes};
 
@@ -31,9 +32,16 @@ pub type DatedRow = (RowId, Version);
 impl TableView {
     /// Resolves the changes up to this version. None if another resolver, or cleanup, came first.
     pub async fn resolve(&self) -> Result<Option<Version>> {
+        self.resolve_in(Shards::ALL).await
+    }
+
+    /// The same, as far as they have keys in some shards.
+    pub async fn resolve_in(&self, shards: Shards) -> Result<Option<Version>> {
         self.definition().check_writable()?;
         let mut rows = Vec::new();
-        for slice in self.slices(MOST_KEYS_HELD.max(Allowance::now().limit() / ROOM_PER_KEY))? {
+        for slice in
+            self.slices(MOST_KEYS_HELD.max(Allowance::now().limit() / ROOM_PER_KEY), shards)?
+        {
             let (found, changes) = match self.superseded_among(slice, None).await {
                 Err(Error::Expired(_)) => return Ok(None),
                 found => found?,
@@ -41,7 +49,8 @@ impl TableView {
             let bytes = size_of_val(&found[..]) as u64;
             rows.append(&mut compute(bytes, move || Ok(dated(found, &changes))).await?);
         }
-        self.table().mark_superseded(self.version(), rows, self.readers_await_resolves()).await
+        let scope = Scope { shards, through: self.version() };
+        self.table().mark_superseded(scope, rows, self.readers_await_resolves()).await
     }
 }
 
@@ -64,18 +73,24 @@ fn dated(mut rows: Vec<(u128, RowId)>, changes: &[Unresolved]) -> Vec<DatedRow> 
 }
 
 impl Table {
-    /// Resolves the changes up to `version`, given all its superseded rows that are not dead. None
+    /// Resolves a scope, given all its superseded rows that are not dead. None
     /// if another resolver, or cleanup, came first. With `is_dated` it serves earlier versions too.
     pub async fn mark_superseded(
         &self,
-        version: Version,
+        scope: Scope,
         mut rows: Vec<DatedRow>,
         is_dated: bool,
     ) -> Result<Option<Version>> {
         let (table, objects) = (Self { token: None, ..self.clone() }, self.lake.logs().objects());
-        let (operation, resolves) = (Operation::Resolve, Some(version));
-        let mut change = Change { operation, resolves, ..Change::default() };
-        let is_dated = is_dated && self.require_dates().await?;
+        let (version, sharded) = (scope.through, Some(scope).filter(|it| it.shards != Shards::ALL));
+        let (operation, resolves) = (Operation::Resolve, sharded.is_none().then_some(version));
+        let mut change = Change { operation, resolves, sharded, ..Change::default() };
+        if is_dated {
+            self.require(DATED_RESOLVES).await?;
+        }
+        if sharded.is_some() {
+            self.require(SHARDED_RESOLVES).await?;
+        }
         if !rows.is_empty() {
             let sets = compute(size_of_val(&rows[..]) as u64, move || {
                 rows.sort_unstable();
@@ -100,15 +115,24 @@ impl Table {
         }
     }
 
-    /// Shuts out the writers that would drop a resolve's dates, or take their file for garbage. Says
-    /// whether they are shut out.
-    async fn require_dates(&self) -> Result<bool> {
-        if self.last_head().await?.state.required.has(DATED_RESOLVES) {
-            return Ok(true);
+    /// Shuts out the writers that do not know a feature. They would drop its fields.
+    async fn require(&self, feature: &str) -> Result<()> {
+        if self.last_head().await?.state.required.has(feature) {
+            return Ok(());
         }
-        let writer_features = [DATED_RESOLVES.to_owned()].into();
+        let writer_features = [feature.to_owned()].into();
         let action = Action::Require(Required { writer_features, ..Required::default() });
-        Ok(Box::pin(self.lake.writer().record(self.id.into(), action)).await?.is_ok())
+        let recorded = Box::pin(self.lake.writer().record(self.id.into(), action)).await?;
+        recorded.map(drop).map_err(|refusal| explain(self.name(), refusal))
+    }
+
+    /// Resolves a version in those shards that no maintainer has brought up to `through`, an earlier
+    /// one. It would lose a race for the others.
+    async fn resolve_behind(&self, view: &TableView, through: Version) -> Result<Option<Version>> {
+        match self.last_head().await?.state.table.shards_behind(through) {
+            shards if shards.is_empty() => Ok(None),
+            shards => view.resolve_in(shards).await,
+        }
     }
 
     /// Marks as dead the rows that changes by key have replaced or deleted, so that readers need
@@ -122,7 +146,7 @@ impl Table {
         for _ in 0..RESOLVE_TRIES {
             if view.view.backlog() == 0 {
                 return Ok(None);
-            } else if let Some(version) = view.resolve().await? {
+            } else if let Some(version) = self.resolve_behind(&view, through).await? {
                 return Ok(Some(version));
             }
             view = self.view(Target::Latest).await?;

@@ -6,12 +6,14 @@
 #![warn(clippy::disallowed_methods)]
 
 mod backpressure;
+mod crew;
 mod file_backlog;
 mod gate;
 mod index;
 mod live_rows;
 mod reporting;
 mod resolver;
+mod room;
 mod schedule;
 mod share;
 mod status;
@@ -33,6 +35,8 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
+pub use self::room::KeyRoom;
+use self::room::Room;
 use self::schedule::Pace;
 pub use self::status::{TableFindings, status, status_after};
 use self::table::{Places, TableState, chores_at_once, maintain_log};
@@ -97,6 +101,7 @@ pub struct Maintainer(Arc<Shared>);
 struct Shared {
     lake: Lake,
     idle_rate: f64,
+    key_room: KeyRoom,
     last_contact: Mutex<Option<Instant>>,
     visits: Semaphore,
     places: Arc<Places>,
@@ -126,21 +131,27 @@ impl Maintainer {
     /// One that spends fewer than so many requests a second on idle tables, and not 100. With a higher
     /// rate, in a lake of over 12,000 tables, it notices sooner that an idle table is written again.
     pub fn at_rate(lake: &Lake, idle_rate: f64) -> Self {
-        Self::with(lake, idle_rate, BacklogLimits::default())
+        Self::with(lake, idle_rate, BacklogLimits::default(), KeyRoom::default())
     }
 
     /// Another of the same lake, with other limits and a report of its own.
     pub fn within(&self, limits: BacklogLimits) -> Self {
-        Self::with(&self.0.lake, self.0.idle_rate, limits)
+        Self::with(&self.0.lake, self.0.idle_rate, limits, self.0.key_room)
     }
 
-    fn with(lake: &Lake, idle_rate: f64, limits: BacklogLimits) -> Self {
+    /// Another of the same lake, with other room for keys and a report of its own.
+    pub fn with_room(&self, key_room: KeyRoom) -> Self {
+        Self::with(&self.0.lake, self.0.idle_rate, self.0.places.limits, key_room)
+    }
+
+    fn with(lake: &Lake, idle_rate: f64, limits: BacklogLimits, key_room: KeyRoom) -> Self {
         Self(Arc::new(Shared {
             lake: lake.clone(),
             idle_rate,
+            key_room,
             last_contact: Mutex::default(),
             visits: Semaphore::new(VISITS_AT_ONCE),
-            places: Arc::new(Places::new(limits)),
+            places: Arc::new(Places::new(limits, Room::new(key_room))),
         }))
     }
 

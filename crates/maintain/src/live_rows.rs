@@ -1,8 +1,8 @@
-//! Resolving a stream from memory.
+//! Resolving a stream from a map of its table's keys.
 //!
 //! The key index names files, so each compaction makes work for it, and a resolve of half a million
-//! keys reads nearly all of it. Row ids outlast compaction. So a maintainer that has the memory reads
-//! every key once, and then follows the log as a subscriber does: a resolve reads only the new rows.
+//! keys reads nearly all of it. Row ids outlast compaction. So a maintainer reads every key once, keeps
+//! those of its shards, and then follows the log as a subscriber does: a resolve reads only the new rows.
 
 use std::sync::Arc;
 
@@ -11,49 +11,36 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline::{
     DatedRow, Definition, Operation, Plan, Result, Table, TableView, Target, Version,
 };
-use ledgerline_data::memory::Allowance;
+use ledgerline_data::memory::cannot_spill;
 use ledgerline_data::{ROW_ID_COLUMN, Reader, compute, key_hashes, row_ids};
-use ledgerline_format::{Among, Bounds, Change, Commit, Filter, IdSet, Unresolved, backlog_weight};
+use ledgerline_format::{
+    Among, Bounds, Change, Commit, Filter, IdSet, Scope, Shards, Unresolved, backlog_weight,
+};
 use ledgerline_keys::RowMap;
 use ledgerline_log::Follower;
 use ledgerline_manifest::fetch;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
-/// A permit of [`Room`] stands for so many rows.
-const ROWS_PER_PERMIT: u64 = 1 << 16;
+use super::room::{Room, Space};
+
+/// A map that was made for fewer rows is quick for this many.
+const LEAST_ROWS: u64 = 1 << 16;
 const CHUNK_ROWS: usize = 32 << 10;
 const CHUNKS_AT_ONCE: usize = 32;
+/// So many threads take keys out of a map in memory, each with a chunk at least.
 const TAKES_AT_ONCE: usize = 8;
+/// A disk serves many reads at once, so there each has only so many keys.
+const KEYS_PER_DISK_THREAD: usize = 256;
+const DISK_THREADS: usize = 32;
+/// Each holds about 150 MB.
+const SETTLED_AT_ONCE: usize = 4;
 const SETS_AT_ONCE: usize = 32;
 /// Putting a row in the map takes as long as decoding so many bytes.
 const EFFORT_PER_ROW: u64 = 64;
 
-/// The quarter of its process's memory that a maintainer may fill with rows' keys.
-#[derive(Clone, Debug)]
-pub struct Room(Arc<Semaphore>);
-
-impl Default for Room {
-    fn default() -> Self {
-        let rows = Allowance::now().limit() / 4 / RowMap::BYTES_PER_ROW;
-        Self(Arc::new(Semaphore::new((rows / ROWS_PER_PERMIT).min(u32::MAX.into()) as usize)))
-    }
-}
-
-impl Room {
-    fn take(&self, rows: u64) -> Option<OwnedSemaphorePermit> {
-        self.0.clone().try_acquire_many_owned(rows.div_ceil(ROWS_PER_PERMIT).try_into().ok()?).ok()
-    }
-
-    /// Whether so many rows would leave most of what is free to the heavier streams.
-    pub fn can_spare(&self, rows: u64) -> bool {
-        rows.div_ceil(ROWS_PER_PERMIT) <= self.0.available_permits() as u64 / 4
-    }
-}
-
-/// The rows of one version by their keys, and those that it has superseded.
+/// The rows of some shards at one version by their keys, and those that it has superseded.
 ///
-/// Its live rows are exactly those in `map` that are not in `killed`. Each step takes it by value,
+/// Their live rows are exactly those in `map` that are not in `killed`. Each step takes it by value,
 /// so one that fails or is cut short leaves none behind.
 #[derive(Debug)]
 pub struct LiveRows {
@@ -61,50 +48,78 @@ pub struct LiveRows {
     follower: Follower,
     /// Any version with the latest definition, to read files by.
     reading: TableView,
-    map: Arc<RowMap>,
-    /// How many rows the map holds, and how many it was made for.
+    map: RowMap,
+    space: Space,
+    /// About how many rows the map holds, and how many each of its shards was made for.
     rows: u64,
     first_rows: u64,
     /// Rows that others have killed by id. The log does not give their keys.
     killed: IdSet,
-    /// The rows that have left the map, and that no resolve has marked yet.
-    superseded: Vec<DatedRow>,
-    /// The version and the weight of each unresolved change.
+    /// The rows that have left the map and that no resolve has marked yet, each with its shard.
+    superseded: Vec<(DatedRow, u32)>,
+    /// The version and the weight of each change that is unresolved in one of its shards.
     unresolved: Vec<(Version, u64)>,
-    room: OwnedSemaphorePermit,
+    /// For each shard, the version up to which it has seen it resolved.
+    resolved: Vec<Version>,
+    /// Its own last resolve.
+    own: Option<Version>,
+    /// It goes on resolving any other shards only until somebody else does.
+    pub claimed: Shards,
+}
+
+/// How many rows a version has, with those that are superseded.
+pub async fn rows_of(view: &TableView) -> Result<u64> {
+    let (totals, dead) =
+        futures::try_join!(view.log_view().totals(), view.log_view().dead_count())?;
+    Ok(totals.rows.saturating_sub(dead))
 }
 
 impl LiveRows {
-    /// Reads all of a version's keys. None if they do not fit.
-    pub async fn load(view: &TableView, room: &Room) -> Result<Option<Self>> {
-        let (log, table) = (view.log_view(), view.table());
-        let (totals, dead) = futures::try_join!(log.totals(), log.dead_count())?;
-        let rows = totals.rows.saturating_sub(dead);
-        let Some(room) = room.take(rows) else { return Ok(None) };
-        let plan = view.plan_marked(&Filter::ALL).await?;
-        if !plan.files.iter().all(|live| table.lake().may_read(&live.file)) {
+    /// Reads all of a version's keys, and keeps those of some shards. None if they do not fit.
+    pub async fn load(view: &TableView, shards: Shards, room: &Room) -> Result<Option<Self>> {
+        let (log, table, expected) =
+            (view.log_view(), view.table(), shards.share_of(rows_of(view).await?));
+        let Some(space) = room.take(expected) else { return Ok(None) };
+        let (files, in_memory) = (view.files(&Filter::ALL).await?, space.in_memory());
+        if !files.iter().all(|live| table.lake().may_read(&live.file)) {
             return Ok(None);
         }
-        let map = compute(rows, move || Ok(Arc::new(RowMap::new(rows)))).await?;
-        let ((), changes) = futures::try_join!(fill(&map, view, plan), log.unresolved())?;
-        let (version, follower) =
-            (view.version(), table.lake().logs().follow(table.id(), log.mark));
-        let (reading, first_rows, (killed, superseded, unresolved)) =
-            (view.clone(), rows, Default::default());
         let mut loaded = Self {
-            version,
-            follower,
-            reading,
-            map,
-            rows,
-            first_rows,
-            killed,
-            superseded,
-            unresolved,
-            room,
+            version: view.version(),
+            follower: table.lake().logs().follow(table.id(), log.mark),
+            reading: view.clone(),
+            map: compute(expected, move || Ok(RowMap::new(shards, expected, in_memory))).await?,
+            space,
+            rows: 0,
+            first_rows: expected.max(LEAST_ROWS) / u64::from(shards.len().max(1)),
+            killed: IdSet::new(),
+            superseded: Vec::new(),
+            unresolved: Vec::new(),
+            resolved: vec![0; Shards::COUNT as usize],
+            own: None,
+            claimed: shards,
         };
+        let (mut plans, effort) = (view.marked_plans(files), loaded.effort());
+        while let Some(plan) = plans.try_next().await? {
+            loaded.rows += fill(&loaded.map, effort, view, plan).await?;
+        }
+        let parts = shards.iter().map(|shard| loaded.map.only([shard].into_iter().collect()));
+        let settled = stream::iter(Vec::from_iter(parts))
+            .map(|map| compute(effort, move || map.settle().map_err(cannot_spill)));
+        settled.buffer_unordered(SETTLED_AT_ONCE).try_collect::<()>().await?;
+        let changes = log.unresolved_among(&Among::Range(0..=u128::MAX, shards)).await?;
         loaded.supersede(changes).await?;
         Ok(Some(loaded))
+    }
+
+    /// Those whose keys it has.
+    pub fn shards(&self) -> Shards {
+        self.map.shards()
+    }
+
+    /// The version that it has come to.
+    pub fn version(&self) -> Version {
+        self.version
     }
 
     /// The weight of its unresolved changes.
@@ -112,25 +127,55 @@ impl LiveRows {
         self.unresolved.iter().map(|(_, weight)| weight).sum()
     }
 
+    /// That of one row. Whatever may wait for the disk goes to another thread.
+    fn effort(&self) -> u64 {
+        if self.space.in_memory().is_some() { u64::MAX } else { EFFORT_PER_ROW }
+    }
+
     /// Moves on to this version or a later one. None if it must be loaded afresh.
-    pub async fn follow(mut self, version: Version, room: &Room) -> Result<Option<Self>> {
+    pub async fn follow(mut self, version: Version) -> Result<Option<Self>> {
         while self.version < version {
             let commits = self.follower.next().await?;
-            let Some(next) = self.take_in(commits, room).await? else { return Ok(None) };
+            let Some(next) = self.take_in(commits).await? else { return Ok(None) };
             self = next;
         }
         Ok(Some(self))
     }
 
-    /// Moves on until a change is unresolved, or until `deadline`.
-    pub async fn await_change(mut self, deadline: Instant, room: &Room) -> Result<Option<Self>> {
-        while self.unresolved.is_empty()
+    /// Moves on until it is past `version` and a change is unresolved, or until `deadline`.
+    pub async fn await_change(
+        mut self,
+        version: Version,
+        deadline: Instant,
+    ) -> Result<Option<Self>> {
+        while (self.unresolved.is_empty() || self.version <= version)
             && let Ok(commits) = timeout_at(deadline, self.follower.next()).await
         {
-            let Some(next) = self.take_in(commits?, room).await? else { return Ok(None) };
+            let Some(next) = self.take_in(commits?).await? else { return Ok(None) };
             self = next;
         }
         Ok(Some(self))
+    }
+
+    /// Takes over the rows of other shards, once both have come to the same version.
+    pub async fn absorb(self, mut other: Self) -> Result<Option<Self>> {
+        let Some(mut both) = self.follow(other.version).await? else { return Ok(Some(other)) };
+        while other.version < both.version {
+            let mut commits = other.follower.next().await?;
+            commits.retain(|commit| commit.mark.version <= both.version);
+            let Some(next) = other.take_in(commits).await? else { return Ok(Some(both)) };
+            other = next;
+        }
+        for shard in other.shards().iter() {
+            both.resolved[shard as usize] = other.resolved[shard as usize];
+        }
+        both.unresolved = std::cmp::max_by_key(both.unresolved, other.unresolved, Vec::len);
+        both.map.absorb(other.map);
+        both.space.absorb(other.space);
+        both.rows += other.rows;
+        both.killed |= other.killed;
+        both.superseded.append(&mut other.superseded);
+        Ok(Some(both))
     }
 
     /// Resolves the version that it has come to. It learns of that, as of any resolve, by following on.
@@ -138,10 +183,13 @@ impl LiveRows {
         if self.unresolved.is_empty() {
             return Ok(None);
         }
-        self.reading.table().mark_superseded(self.version, self.superseded.clone(), is_dated).await
+        let scope = Scope { shards: self.shards(), through: self.version };
+        let rows = self.superseded.iter().map(|(row, _)| *row).collect();
+        self.own = self.reading.table().mark_superseded(scope, rows, is_dated).await?;
+        Ok(self.own)
     }
 
-    async fn take_in(mut self, commits: Vec<Commit>, room: &Room) -> Result<Option<Self>> {
+    async fn take_in(mut self, commits: Vec<Commit>) -> Result<Option<Self>> {
         let Some(last) = commits.last().map(|commit| commit.mark.version) else {
             return Ok(Some(self));
         };
@@ -152,57 +200,83 @@ impl LiveRows {
             self.reading.definition().check_writable()?;
         }
         let files = commits.iter().flat_map(|it| it.added_if(|file| file.stored_ids.is_none()));
-        let new = Plan { files: files.collect(), ..Plan::default() };
-        self.rows =
-            new.files.iter().map(|live| live.file.rows).fold(self.rows, u64::saturating_add);
-        let lacking = self.rows.saturating_sub(self.room.num_permits() as u64 * ROWS_PER_PERMIT);
-        let is_usable = self.rows / 4 <= self.first_rows.max(ROWS_PER_PERMIT)
-            && new.files.iter().all(|live| self.reading.table().lake().may_read(&live.file));
-        let Some(more) = room.take(lacking).filter(|_| is_usable) else { return Ok(None) };
-        self.room.merge(more);
+        let (new, shards) = (Plan { files: files.collect(), ..Plan::default() }, self.shards());
+        let more = new.files.iter().map(|live| live.file.rows).fold(0, u64::saturating_add);
+        let (expected, table) =
+            (self.rows.saturating_add(shards.share_of(more)), self.reading.table());
+        let is_usable = expected / 4 <= self.first_rows * u64::from(shards.len())
+            && new.files.iter().all(|live| table.lake().may_read(&live.file));
+        if !is_usable || !self.space.fit(expected) {
+            return Ok(None);
+        }
 
         // A change spares the rows that come after it, so those may enter the map first.
-        let ((), killed, changes) = futures::try_join!(
-            fill(&self.map, &self.reading, new),
-            kills(self.reading.table(), &commits),
-            changes(self.reading.table(), &commits)
-        )?;
+        let filled = fill(&self.map, self.effort(), &self.reading, new);
+        let (added, killed, changes) =
+            futures::try_join!(filled, kills(table, &commits), changes(table, &commits))?;
+        self.rows += added;
         self.killed |= killed;
         self.supersede(changes).await?;
-        if let Some(resolved) = commits.iter().filter_map(Commit::resolves).max() {
-            self.superseded.retain(|(_, version)| *version > resolved);
-            self.unresolved.retain(|(version, _)| *version > resolved);
-        }
-        if self.killed.len() > self.rows / 8 {
+        self.note_resolves(&commits);
+        if shards.share_of(self.killed.len()) > self.rows / 8 {
             let (map, killed) = (self.map.clone(), std::mem::take(&mut self.killed));
-            let sweep = move || Ok(map.retain(|id| !killed.contains(id)));
-            self.rows = compute(self.rows * EFFORT_PER_ROW, sweep).await?;
+            let sweep = move || map.retain(|id| !killed.contains(id)).map_err(cannot_spill);
+            self.rows = compute(self.effort().saturating_mul(self.rows.max(1)), sweep).await?;
         }
         self.version = last;
-        Ok(Some(self))
+        Ok((!self.shards().is_empty()).then_some(self))
     }
 
-    /// Takes the rows that some changes supersede out of the map, on several cores.
+    /// Forgets what these commits have resolved, and the shards that others have taken over.
+    fn note_resolves(&mut self, commits: &[Commit]) {
+        let (before, mut kept) = (self.shards(), self.shards());
+        for commit in commits {
+            let Some(Scope { shards, through }) = commit.change.scope() else { continue };
+            shards.iter().for_each(|shard| self.resolved[shard as usize] = through);
+            if Some(commit.mark.version) != self.own {
+                kept = kept - (shards - self.claimed);
+            }
+        }
+        if kept != before {
+            self.map = self.map.only(kept);
+            self.rows = self.rows / u64::from(before.len()) * u64::from(kept.len());
+        }
+        let resolved = |shard: u32| self.resolved[shard as usize];
+        let oldest = kept.iter().map(resolved).min().unwrap_or(Version::MAX);
+        self.superseded
+            .retain(|((_, version), shard)| kept.has(*shard) && *version > resolved(*shard));
+        self.unresolved.retain(|(version, _)| *version > oldest);
+    }
+
+    /// Takes the rows that some changes supersede out of the map, on several threads.
     async fn supersede(&mut self, changes: Vec<Unresolved>) -> Result<()> {
         let keys = |change: &Unresolved| change.keys.as_slice().len();
         self.unresolved
             .extend(changes.iter().map(|it| (it.version, backlog_weight(keys(it) as u64))));
         let (count, changes) = (changes.iter().map(keys).sum::<usize>(), Arc::new(changes));
-        let shares = count.div_ceil(CHUNK_ROWS).clamp(1, TAKES_AT_ONCE);
-        let takes = Among::slices(shares as u64).map(|share| {
+        let threads = match self.space.in_memory() {
+            Some(_) => count.div_ceil(KEYS_PER_DISK_THREAD).min(DISK_THREADS),
+            None => count.div_ceil(CHUNK_ROWS).min(TAKES_AT_ONCE),
+        };
+        let (shards, effort) = (self.shards(), self.effort());
+        let takes = Among::slices(threads as u64, shards).map(|share| {
             let (map, changes) = (self.map.clone(), changes.clone());
-            compute((count / shares) as u64 * EFFORT_PER_ROW, move || {
-                let taken = changes.iter().flat_map(|change| {
-                    let rows = map.take(share.select(&change.keys).as_slice(), change.below);
-                    rows.into_iter().map(|id| (id, change.version))
-                });
-                Ok(Vec::from_iter(taken))
+            compute(effort.saturating_mul((count / threads) as u64), move || {
+                let mut taken = Vec::new();
+                for Unresolved { version, below, keys, .. } in changes.iter() {
+                    let rows =
+                        map.take(share.select(keys).as_slice(), *below).map_err(cannot_spill)?;
+                    taken.extend(
+                        rows.into_iter().map(|(hash, id)| ((id, *version), Shards::of(hash))),
+                    );
+                }
+                Ok(taken)
             })
         });
-        for row in try_join_all(Vec::from_iter(takes)).await?.into_iter().flatten() {
-            self.rows -= 1;
+        for (row, shard) in try_join_all(Vec::from_iter(takes)).await?.into_iter().flatten() {
+            self.rows = self.rows.saturating_sub(1);
             if !self.killed.remove(row.0) {
-                self.superseded.push(row);
+                self.superseded.push((row, shard));
             }
         }
         Ok(())
@@ -212,7 +286,7 @@ impl LiveRows {
 /// The rows that some commits kill, other than by resolving.
 async fn kills(table: &Table, commits: &[Commit]) -> Result<IdSet> {
     let mut killed = IdSet::new();
-    let others = commits.iter().filter(|commit| commit.change.resolves.is_none());
+    let others = commits.iter().filter(|commit| commit.change.operation != Operation::Resolve);
     for kill in Vec::from_iter(others.filter_map(|commit| commit.change.kill.as_ref())) {
         killed |= fetch(table.lake().logs().objects(), table.id(), kill).await?;
     }
@@ -245,8 +319,13 @@ fn is_told_by_id(change: &Change, before: &Definition) -> bool {
         }
 }
 
-/// Adds a plan's rows to a map.
-async fn fill(map: &Arc<RowMap>, view: &TableView, Plan { files, dead, .. }: Plan) -> Result<()> {
+/// Adds a plan's rows to a map, and says how many of them were of its shards.
+async fn fill(
+    map: &RowMap,
+    effort: u64,
+    view: &TableView,
+    Plan { files, dead, .. }: Plan,
+) -> Result<u64> {
     let shape = view.shape();
     let columns = [shape.key_names(), vec![ROW_ID_COLUMN.to_owned()]].concat();
     let batches = view.read_small_first(Reader::new(shape, &columns, None)?, files, dead);
@@ -263,14 +342,13 @@ async fn fill(map: &Arc<RowMap>, view: &TableView, Plan { files, dead, .. }: Pla
     });
     let added = chunks.boxed().map_ok(|(chunk, rows)| {
         let (map, shape) = (map.clone(), shape.clone());
-        compute(rows as u64 * EFFORT_PER_ROW, move || {
+        compute(effort.saturating_mul(rows as u64), move || {
             let mut all = Vec::with_capacity(rows);
             for batch in &chunk {
                 all.extend(key_hashes(&shape, batch)?.into_iter().zip(row_ids(batch)));
             }
-            map.insert(all);
-            Ok(())
+            map.insert(all).map_err(cannot_spill)
         })
     });
-    added.try_buffer_unordered(CHUNKS_AT_ONCE).try_collect().await
+    added.try_buffer_unordered(CHUNKS_AT_ONCE).try_fold(0, async |all, rows| Ok(all + rows)).await
 }

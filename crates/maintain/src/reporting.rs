@@ -1,7 +1,7 @@
 //! What a maintainer knows of its own health, and tells others.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 
 use itertools::Itertools;
@@ -16,6 +16,7 @@ use super::Maintainer;
 const FAILURES_IN_A_ROW: u32 = 2;
 const FAILURES_TOLD: usize = 3;
 const LONGEST_ERROR: usize = 400;
+const MOST_SHARED: usize = 256;
 const BUSIEST: usize = 16;
 
 /// A table's resolves run apart from the visits to it.
@@ -29,6 +30,8 @@ enum Task {
 #[derive(Debug, Default)]
 pub struct Outcomes {
     is_refused: bool,
+    /// The tables whose shards it shares out with any other maintainer that comes.
+    pub shared: BTreeSet<TableId>,
     /// With how many times in a row each has failed.
     failing: BTreeMap<(LogId, Task), (u32, Failing)>,
     /// When each visit that is under way began.
@@ -123,6 +126,7 @@ impl Maintainer {
             failing: failing.clone().count() as u64,
             failures: failing.take(FAILURES_TOLD).map(|(_, failing)| failing.clone()).collect(),
             throttled: throttled.count() as u64,
+            shared: outcomes.shared.iter().copied().take(MOST_SHARED).collect(),
         };
         (Work::Maintainer(upkeep), busiest)
     }

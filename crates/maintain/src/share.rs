@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline::Table;
+use ledgerline::{Table, TableId};
 use ledgerline_data::{Cell, KeyHasher};
 use ledgerline_health::{Heard, Work};
 
@@ -15,6 +15,8 @@ pub struct Share {
     peers: Vec<u64>,
     /// What a peer keeps failing at is everyone's. None is the lake's own log.
     failing: BTreeSet<Option<String>>,
+    /// So is a table whose shards a maintainer is sharing out.
+    shared: BTreeSet<TableId>,
 }
 
 impl Share {
@@ -23,6 +25,7 @@ impl Share {
         let mut share = Self { me, ..Self::default() };
         for Heard { report, .. } in reports.into_iter().filter(Heard::is_running) {
             let Work::Maintainer(upkeep) = report.work else { continue };
+            share.shared.extend(upkeep.shared);
             // One that cannot name all its failures is not relied on.
             if report.id != me && upkeep.failing <= upkeep.failures.len() as u64 {
                 share.peers.push(report.id);
@@ -44,6 +47,7 @@ impl Share {
         };
         let mine = score(self.me);
         self.peers.iter().all(|peer| score(*peer) < mine)
+            || table.is_some_and(|table| self.shared.contains(&table.id()))
             || self.failing.iter().any(|name| name.as_deref() == table.map(Table::name))
     }
 }

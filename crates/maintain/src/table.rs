@@ -19,9 +19,9 @@ use tokio::time::{Instant, timeout_at};
 
 use super::file_backlog::FileBacklog;
 use super::gate::Gate;
-use super::live_rows::Room;
 use super::reporting::Outcomes;
 use super::resolver::{Backlog, Resolver};
+use super::room::Room;
 use super::schedule::Pace;
 use super::{BacklogLimits, MaintainReport, schedule};
 
@@ -52,8 +52,8 @@ pub struct Places {
 }
 
 impl Places {
-    pub fn new(limits: BacklogLimits) -> Self {
-        let (room, report, outcomes) = Default::default();
+    pub fn new(limits: BacklogLimits, room: Room) -> Self {
+        let (report, outcomes) = Default::default();
         Self {
             compactions: Gate::new(COMPACTIONS_AT_ONCE),
             vacuums: Gate::new(VACUUMS_AT_ONCE),

@@ -38,6 +38,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use futures::executor::block_on;
+    use ledgerline_format::Shards;
     use proptest::prelude::*;
 
     use super::*;
@@ -65,7 +66,7 @@ mod tests {
             prop_assert!(reads <= all.len().div_ceil(size));
 
             let (low, high) = (*wanted.first().unwrap_or(&0), *wanted.last().unwrap_or(&255));
-            let range = Among::Range(u128::from(low) << shift..=u128::from(high) << shift);
+            let range = Among::Range(u128::from(low) << shift..=u128::from(high) << shift, Shards::ALL);
             let within = all.range(low..=high).copied().collect();
             prop_assert_eq!(searched(&spread(&all), size, &range).0, spread(&within));
         }

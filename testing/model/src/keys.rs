@@ -7,10 +7,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ledgerline_format::feature::SHARDED_RESOLVES;
+use ledgerline_format::upgrade::Required;
 use ledgerline_format::{
     Action, Answer, Attached, Basis, Bounds, ByKey, Change, Commit, DataFile, Features, FileId,
-    Filter, Guard, Hindsight, IdSet, LiveFile, Location, Operation, Refusal, Request, RowId,
-    SupersededAt, Time, Version, Write,
+    Filter, Guard, Hindsight, IdSet, LiveFile, Location, Operation, Refusal, Request, RowId, Scope,
+    Shards, SupersededAt, Time, Version, Write,
 };
 
 use crate::ledger::Ledger;
@@ -43,6 +45,11 @@ pub enum Job {
     Overwrite(Version),
     Compact(Version),
     Resolve(Version),
+    /// Resolves only the shard of [`KEY`], or only the others.
+    ResolveShards {
+        saw: Version,
+        has_key: bool,
+    },
     Restore {
         saw: Version,
         to: Version,
@@ -186,6 +193,17 @@ impl Keys {
                 draft.change.resolves = Some(saw);
                 draft
             }
+            Job::ResolveShards { saw, has_key } => {
+                let (mut draft, its) =
+                    (self.draft(versions, Job::Resolve(saw)), Shards(1 << Shards::of(KEY.into())));
+                let shards = if has_key { its } else { Shards::ALL - its };
+                (draft.change.resolves, draft.change.sharded) =
+                    (None, Some(Scope { shards, through: saw }));
+                if !has_key {
+                    (draft.change.kill, draft.change.superseded_at) = (None, None);
+                }
+                draft
+            }
             Job::Restore { saw, to } => self.restore((at(saw), saw), (at(to), to)),
         }
     }
@@ -245,6 +263,9 @@ impl Keys {
             .map(|set| BTreeSet::from_iter(set.iter().filter_map(Attached::get).flatten()));
         next.dead = &(&next.dead - &retire) | &kill;
         let resolved = match self.rules.has(Rule::RestoreResolves) {
+            true if self.rules.lacks(Rule::ResolvedInAllShards) => {
+                change.sharded.map(|scope| scope.through).or(commit.resolves())
+            }
             true => commit.resolves(),
             false => change.resolves,
         };
@@ -317,8 +338,11 @@ impl Protocol for Keys {
     type Step = Job;
 
     fn start(&self) -> World {
-        let mut world =
-            World { table: work::new_table(Time(0)), versions: vec![Contents::default()] };
+        let writer_features = [SHARDED_RESOLVES.to_owned()].into();
+        let require = Action::Require(Required { writer_features, ..Required::default() });
+        let require = Request::Write(Write::new(work::id(1, 0, 1), require));
+        let table = work::new_table(Time(0)).submit(&[&require], self.rules);
+        let mut world = World { table, versions: vec![Contents::default()] };
         self.send(&mut world, &Draft::new(Operation::Append, None).inserting(&[KEY, OTHER]));
         world
     }
@@ -334,6 +358,8 @@ impl Protocol for Keys {
             jobs.extend(reading.map(|job| job(saw)));
             jobs.push(Job::Compact(saw));
             jobs.extend((!seen.unresolved.is_empty()).then_some(Job::Resolve(saw)));
+            let shards = [true, false].map(|has_key| Job::ResolveShards { saw, has_key });
+            jobs.extend(shards.into_iter().filter(|_| !seen.unresolved.is_empty()));
             jobs.extend((1..saw).map(|to| Job::Restore { saw, to }));
         }
         jobs
@@ -345,7 +371,13 @@ impl Protocol for Keys {
         if let Some(refusal) = self.send(world, &draft) {
             let by_resolve = matches!(refusal, Refusal::Conflict(version, _)
                 if is_resolve(&world.table.commits[version as usize]));
-            let may_be = matches!(job, Job::Resolve(_) | Job::Restore { .. });
+            let may_be = match (draft.change.scope(), &refusal) {
+                (Some(mine), Refusal::Conflict(version, _)) => {
+                    let theirs = world.table.commits[*version as usize].change.scope();
+                    theirs.is_none_or(|theirs| !(theirs.shards & mine.shards).is_empty())
+                }
+                _ => matches!(job, Job::Restore { .. }),
+            };
             remarks.require(Promise::Progress, draft.basis.is_some() && (may_be || !by_resolve));
             return remarks
                 .reach_if(by_resolve && matches!(job, Job::Resolve(_)), "a resolver loses");
@@ -368,7 +400,7 @@ impl Protocol for Keys {
         let is_counted = before.dead.len() + size(&draft.change.kill)
             == after.dead.len() + size(&draft.change.retire);
         remarks.require(Promise::Exact, is_counted || matches!(job, Job::Restore { .. }));
-        for (version, then) in (0..).zip(&world.versions).filter(|_| matches!(job, Job::Resolve(_)))
+        for (version, then) in (0..).zip(&world.versions).filter(|_| draft.change.scope().is_some())
         {
             let told = self.in_hindsight(world, version);
             remarks.reach_if(
@@ -377,6 +409,9 @@ impl Protocol for Keys {
             );
             remarks.require(Promise::Exact, told.is_none_or(|rows| rows == then.superseded()));
         }
+        let is_last_shard = draft.change.sharded.is_some() && after.unresolved.is_empty();
+        remarks
+            .reach_if(is_last_shard && !before.unresolved.is_empty(), "the last shard is resolved");
         let is_left = !after.superseded().is_empty();
         remarks.reach_if(matches!(job, Job::Resolve(_)) && is_left, "a resolver is overtaken");
         remarks.reach_if(matches!(job, Job::Compact(_)) && is_left, "a superseded row is moved");

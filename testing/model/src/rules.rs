@@ -199,6 +199,8 @@ rules! {
         DateByFirstChange,
         /// A reader takes no superseded rows from a resolve that follows a restore.
         NoHindsightPastRestore,
+        /// A change is unresolved until every shard has resolved it.
+        ResolvedInAllShards,
     }
     R14 {
         /// A reader takes a head as final only for the times up to which it is closed.
@@ -342,7 +344,9 @@ fn hide_state(rule: Rule, state: &mut State, request: &Request) {
                 state.catalog.names = [(name, naming.table)].into_iter().collect();
             }
         }
-        (Rule::OneResolveAtATime, _) => state.table.last_resolve = 0,
+        (Rule::OneResolveAtATime, _) => {
+            (state.table.last_resolve, state.table.sharded) = (0, Vec::new())
+        }
         (Rule::DropIsFinal, _) => state.table.dropped = false,
         _ => {}
     }

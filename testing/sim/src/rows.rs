@@ -37,7 +37,7 @@ pub struct Row {
 
 /// What stands in for a key's hash.
 pub fn hash(key: i64) -> u128 {
-    key.cast_unsigned().into()
+    u128::from(key.cast_unsigned()) | u128::from(key.cast_unsigned() % 4) << 126
 }
 
 /// A file's content. Only a rewritten file stores ids that mean anything.

@@ -11,7 +11,7 @@ use axum::routing::get;
 use indicatif::HumanBytes;
 use ledgerline::Lake;
 use ledgerline::health::{Cause, Problem};
-use ledgerline_maintain::{MaintainReport, Maintainer};
+use ledgerline_maintain::{KeyRoom, MaintainReport, Maintainer};
 use ledgerline_serve::{
     Access, Listen, encode_metric, health, health_by, metrics, register_problems, terminated,
     with_causes,
@@ -32,6 +32,12 @@ pub struct Maintain {
     /// Do every chore of every table once, and stop.
     #[arg(long, conflicts_with = "listen")]
     pub once: bool,
+    /// How much memory it may fill with the keys of streams' tables [default: a quarter of all].
+    #[arg(long, value_name = "SIZE", value_parser = ledgerline::parse_size)]
+    key_memory: Option<u64>,
+    /// The same of temporary files [default: 32GiB, or a third of what is free].
+    #[arg(long, value_name = "SIZE", value_parser = ledgerline::parse_size)]
+    key_disk: Option<u64>,
     #[command(flatten)]
     listen: Listen,
     /// What a reader of /metrics must know. Needed to listen anywhere but on loopback. Taken only
@@ -43,7 +49,12 @@ pub struct Maintain {
 impl Maintain {
     pub async fn run(self, context: &Context) -> Result<()> {
         let lake = context.lake()?;
-        let maintainer = Maintainer::new(lake);
+        let KeyRoom { memory, disk } = KeyRoom::default();
+        let room = KeyRoom {
+            memory: self.key_memory.unwrap_or(memory),
+            disk: self.key_disk.unwrap_or(disk),
+        };
+        let maintainer = Maintainer::new(lake).with_room(room);
         let report = match self.once {
             true => maintainer.once(Progress::new("maintaining").callback()).await?,
             false => {

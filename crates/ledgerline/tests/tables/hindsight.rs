@@ -9,7 +9,7 @@ use ledgerline_bucket::testing::{Fault, Verb};
 use ledgerline_format::{Bounds, ByKey, KEYS_PER_OBJECT, KeyHashes, LEASE};
 use ledgerline_keys::Sizes;
 use ledgerline_kit::{World, on_each_seed, simulate};
-use ledgerline_maintain::Maintainer;
+use ledgerline_maintain::{KeyRoom, Maintainer};
 use ledgerline_manifest::Shape;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
@@ -18,6 +18,8 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
 use super::*;
+
+mod shards;
 
 const SECOND: Duration = Duration::from_secs(1);
 const KEYS: i64 = 200;
@@ -33,8 +35,13 @@ fn process(world: &World) -> (Lake, Arc<Faulty>) {
 }
 
 fn maintainer(world: &World) -> (JoinHandle<()>, Arc<Faulty>) {
+    maintainer_with(world, KeyRoom::default())
+}
+
+fn maintainer_with(world: &World, room: KeyRoom) -> (JoinHandle<()>, Arc<Faulty>) {
     let (lake, bucket) = process(world);
-    (tokio::spawn(async move { drop(Maintainer::new(&lake).run(pending()).await) }), bucket)
+    let maintainer = Maintainer::new(&lake).with_room(room);
+    (tokio::spawn(async move { drop(maintainer.run(pending()).await) }), bucket)
 }
 
 /// Its files are objects of their own, so that a read of one shows.
@@ -289,14 +296,14 @@ async fn a_count_reads_no_dead_row_and_a_scan_those_of_a_few_files_at_a_time() {
 }
 
 /// Kills, freezes and adds maintainers for ever.
-async fn unruly_maintainers(world: &World, mut dice: SmallRng) {
+async fn unruly_maintainers(world: &World, room: KeyRoom, mut dice: SmallRng) {
     let mut running = Vec::new();
     loop {
         let one = dice.random_range(0..running.len().max(1));
         match dice.random_range(0..3) {
-            _ if running.len() < 2 => running.push(maintainer(world)),
+            _ if running.len() < 2 => running.push(maintainer_with(world, room)),
             0 => running.swap_remove(one).0.abort(),
-            1 if running.len() < 4 => running.push(maintainer(world)),
+            1 if running.len() < 4 => running.push(maintainer_with(world, room)),
             _ => {
                 let thaw = Instant::now() + dice.random_range(1..25) * SECOND;
                 running[one].1.script(move |_, _| {
@@ -320,57 +327,57 @@ async fn other_upkeep(world: &World, away: &World) {
     }
 }
 
+/// Writes and reads beside unruly maintainers and all other upkeep. Gives the table.
+async fn come_and_go(seed: u64, room: KeyRoom, between: impl AsyncFn(&Table, u64)) -> Table {
+    let [world, away] = [2 * seed, 2 * seed + 1].map(|seed| World::new(Profile::S3, seed));
+    if seed.is_multiple_of(2) {
+        world.start_relay("relay").await;
+    }
+    let mut dice = SmallRng::seed_from_u64(seed);
+    let (table, mut all) = loaded(&world, 90 * SECOND).await;
+    let mut versions = BTreeMap::from([(table.version().await.unwrap(), all.clone())]);
+    let unruly = unruly_maintainers(&world, room, SmallRng::seed_from_u64(!seed));
+    let work = async {
+        for step in 0..400 {
+            let recent = versions.iter().nth_back(dice.random_range(0..versions.len().min(12)));
+            let (old, then) = recent.map(|(version, all)| (*version, all.clone())).unwrap();
+            let id = dice.random_range(0..KEYS);
+            let saved = match dice.random_range(0..25) {
+                0 => table.restore(old).await.inspect(|_| all = then.clone()).map(|it| it.version),
+                1 => table
+                    .delete(sql(format!("id = {id}")))
+                    .await
+                    .inspect(|_| _ = all.remove(&id))
+                    .map(|it| it.version),
+                _ => Ok(change(&table, &mut dice, &mut all).await),
+            };
+            assert!(matches!(saved, Ok(_) | Err(Error::Conflict { .. })), "{saved:?}");
+            versions.extend(saved.map(|version| (version, all.clone())));
+            between(&table, step).await;
+            if step % 8 == 0 {
+                let reader = process(&world).0.table_by_id(table.id(), "t");
+                check(&reader.view(Target::Latest).await.unwrap(), &all).await;
+                check(&reader.view(Target::Version(old)).await.unwrap(), &then).await;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        () = Box::pin(work) => {}
+        () = Box::pin(unruly) => {}
+        () = Box::pin(other_upkeep(&world, &away)) => {}
+    }
+    table.verify().await.unwrap();
+    let copy = process(&away).0.table("t").await.unwrap();
+    let view = copy.view(Target::Latest).await.unwrap();
+    check(&view, versions.range(..=view.version()).next_back().unwrap().1).await;
+    copy.verify().await.unwrap();
+    table
+}
+
 #[test]
 fn no_row_is_doubled_lost_or_revived_while_resolvers_come_and_go() {
     on_each_seed(0..6, |seed| {
-        simulate(async {
-            let [world, away] = [2 * seed, 2 * seed + 1].map(|seed| World::new(Profile::S3, seed));
-            if seed % 2 == 0 {
-                world.start_relay("relay").await;
-            }
-            let mut dice = SmallRng::seed_from_u64(seed);
-            let (table, mut all) = loaded(&world, 90 * SECOND).await;
-            let mut versions = BTreeMap::from([(table.version().await.unwrap(), all.clone())]);
-            let unruly = unruly_maintainers(&world, SmallRng::seed_from_u64(!seed));
-            let work = async {
-                for step in 0..400 {
-                    let recent =
-                        versions.iter().nth_back(dice.random_range(0..versions.len().min(12)));
-                    let (old, then) = recent.map(|(version, all)| (*version, all.clone())).unwrap();
-                    let id = dice.random_range(0..KEYS);
-                    let saved = match dice.random_range(0..25) {
-                        0 => table
-                            .restore(old)
-                            .await
-                            .inspect(|_| all = then.clone())
-                            .map(|it| it.version),
-                        1 => table
-                            .delete(sql(format!("id = {id}")))
-                            .await
-                            .inspect(|_| _ = all.remove(&id))
-                            .map(|it| it.version),
-                        _ => Ok(change(&table, &mut dice, &mut all).await),
-                    };
-                    assert!(matches!(saved, Ok(_) | Err(Error::Conflict { .. })), "{saved:?}");
-                    versions.extend(saved.map(|version| (version, all.clone())));
-                    if step % 8 == 0 {
-                        let reader = process(&world).0.table_by_id(table.id(), "t");
-                        check(&reader.view(Target::Latest).await.unwrap(), &all).await;
-                        check(&reader.view(Target::Version(old)).await.unwrap(), &then).await;
-                    }
-                }
-            };
-            tokio::select! {
-                biased;
-                () = Box::pin(work) => {}
-                () = Box::pin(unruly) => {}
-                () = Box::pin(other_upkeep(&world, &away)) => {}
-            }
-            table.verify().await.unwrap();
-            let copy = process(&away).0.table("t").await.unwrap();
-            let view = copy.view(Target::Latest).await.unwrap();
-            check(&view, versions.range(..=view.version()).next_back().unwrap().1).await;
-            copy.verify().await.unwrap();
-        });
+        drop(simulate(come_and_go(seed, KeyRoom::default(), async |_, _| ())))
     });
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use ledgerline_format::feature::DATED_RESOLVES;
-use ledgerline_format::{Change, Error, Hindsight, IdSet, Result, Version, layout};
+use ledgerline_format::{Change, Error, Hindsight, IdSet, Result, layout};
 use ledgerline_manifest::{Manifests, fetch};
 use tokio::time::{Instant, timeout_at};
 
@@ -54,7 +54,7 @@ impl View {
                     Hindsight::Resolves(through) => through,
                     Hindsight::Lost => return Ok(None),
                 };
-                let Some(its) = self.superseded_by(&commit.change, through).await? else {
+                let Some(its) = self.superseded_by(&commit.change).await? else {
                     return Ok(None);
                 };
                 rows |= its;
@@ -75,11 +75,11 @@ impl View {
     }
 
     /// Those of a later resolve's rows that this version has superseded, if it tells.
-    async fn superseded_by(&self, resolve: &Change, through: Version) -> Result<Option<IdSet>> {
+    async fn superseded_by(&self, resolve: &Change) -> Result<Option<IdSet>> {
         let (objects, version) = (self.logs.objects(), self.mark.version);
         let Some(kill) = &resolve.kill else { return Ok(Some(IdSet::new())) };
         let dates = match &resolve.superseded_at {
-            _ if through <= version => None,
+            _ if resolve.scope().is_some_and(|scope| scope.through <= version) => None,
             None => return Ok(None),
             Some(dates) => Some(fetch(objects, self.table, dates)),
         };

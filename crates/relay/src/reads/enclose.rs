@@ -127,9 +127,10 @@ fn fitting<'a>(commits: impl Iterator<Item = &'a Commit>) -> Option<Vec<Commit>>
     for mut commit in commits.cloned() {
         let operation = commit.change.operation;
         if operation.keeps_rows() {
-            let (definition, resolves) = (commit.change.definition.clone(), commit.change.resolves);
+            let Change { resolves, sharded, .. } = *commit.change;
+            let definition = commit.change.definition.clone();
             commit.change =
-                Arc::new(Change { operation, definition, resolves, ..Change::default() });
+                Arc::new(Change { operation, definition, resolves, sharded, ..Change::default() });
         }
         let described = match commit.change.is_blind() {
             true => (commit.change.listed() as u64 + 1) * ENTRY_BYTES,

@@ -7,6 +7,7 @@ const BRANCHES: &[&str] = &[
     "a resolver is overtaken",
     "a superseded row is moved",
     "an older version is served",
+    "the last shard is resolved",
 ];
 
 pub const CASES: &[Case] = &[

@@ -92,6 +92,7 @@ impl Rule {
             | Self::OverwriteKeepsSuperseded
             | Self::RestoreResolves
             | Self::DateByFirstChange
+            | Self::ResolvedInAllShards
             | Self::NoHindsightPastRestore
             | Self::RestoreMarksSuperseded => ("keys/resolvers", Exact),
             Self::DateAfterObserved

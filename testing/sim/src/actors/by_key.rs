@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use ledgerline_format::feature::DATED_RESOLVES;
+use ledgerline_format::feature::{DATED_RESOLVES, SHARDED_RESOLVES};
 use ledgerline_format::upgrade::Required;
 use ledgerline_format::{
-    Action, Attached, ByKey, Filter, Guard, KeyHashes, Operation, Result, SupersededAt, TableId,
+    Action, Attached, ByKey, Filter, Guard, IdSet, KeyHashes, Operation, Result, Scope, Shards,
+    SupersededAt, TableId,
 };
 use ledgerline_log::{Patience, Target, View};
 use tokio::time::sleep;
@@ -79,41 +80,64 @@ impl Client {
     pub async fn keep_resolving(&self) {
         while self.world.next_step().await {
             let Some(&table) = self.some_tables(1).first() else { return };
-            let (resolved, checked) =
-                futures::join!(self.resolve_keys(table), Box::pin(self.check_hindsight(table)));
+            // Keys lie in four shards, one in each quarter.
+            let shards =
+                Shards(self.world.dice.one_of([!0, !0, !0 << 32, !0 >> 32, !0 >> 16, !0 << 48]));
+            let (resolved, checked) = futures::join!(
+                self.resolve_shards(table, shards),
+                Box::pin(self.check_hindsight(table))
+            );
             self.excuse(resolved);
             self.excuse(checked);
         }
     }
 
     pub async fn resolve_keys(&self, table: TableId) -> Result<()> {
+        self.resolve_shards(table, Shards::ALL).await
+    }
+
+    async fn resolve_shards(&self, table: TableId, shards: Shards) -> Result<()> {
         let view = self.logs.view(table, Target::Latest).await?;
         if view.backlog() == 0 {
             return Ok(());
         }
-        let scan = Scan::read(&self.world, &view, EVERY_KEY).await?;
+        let mut scan = Scan::read(&self.world, &view, EVERY_KEY).await?;
+        let others =
+            scan.unmarked().filter(|(_, row)| !shards.has(Shards::of(rows::hash(row.key))));
+        scan.superseded -= IdSet::from_iter(others.map(|(id, _)| id));
         let mut draft = Planned::after(&view, Operation::Resolve, None);
         // A resolver of a small table gives no dates.
         if view.mark.version % 8 > 0 && !scan.superseded.is_empty() {
             draft.change.superseded_at = self.dates(&view, &scan).await?;
         }
         draft.change.kill = self.attach_ids(table, scan.superseded).await?;
-        draft.change.resolves = Some(view.mark.version);
+        if shards == Shards::ALL {
+            draft.change.resolves = Some(view.mark.version);
+        } else if self.require(table, SHARDED_RESOLVES).await? {
+            draft.change.sharded = Some(Scope { shards, through: view.mark.version });
+        } else {
+            return Ok(());
+        }
         if self.world.strikes(0.3) {
             sleep(self.world.fault_span()).await;
         }
         self.commit(&[draft]).await
     }
 
+    /// Whether a table's log requires a feature, or could be made to.
+    async fn require(&self, table: TableId, feature: &str) -> Result<bool> {
+        if self.logs.log(table).last_seen().is_some_and(|head| head.state.required.has(feature)) {
+            return Ok(true);
+        }
+        let writer_features = [feature.to_owned()].into();
+        let action = Action::Require(Required { writer_features, ..Required::default() });
+        Ok(self.writer.record(table.into(), action).await?.is_ok())
+    }
+
     /// When each of a version's superseded rows was, if its log can be made to require that.
     async fn dates(&self, view: &View, scan: &Scan) -> Result<Option<Attached<SupersededAt>>> {
-        let head = self.logs.log(view.table).last_seen();
-        if !head.is_some_and(|head| head.state.required.has(DATED_RESOLVES)) {
-            let writer_features = [DATED_RESOLVES.to_owned()].into();
-            let action = Action::Require(Required { writer_features, ..Required::default() });
-            if self.writer.record(view.table.into(), action).await?.is_err() {
-                return Ok(None);
-            }
+        if !self.require(view.table, DATED_RESOLVES).await? {
+            return Ok(None);
         }
         let changes = view.unresolved().await?;
         let gone = scan.unmarked().filter(|(id, _)| scan.superseded.contains(*id));

@@ -22,6 +22,8 @@ pub fn count(world: &World, evidence: &Evidence, past: &Past) {
         world.count(operation(commit.change.operation));
         world.add("chunks: files added", u64::from(commit.change.add.is_long()));
         world.add("chunks: files revived", u64::from(commit.change.revive.is_long()));
+        let is_last = commit.change.sharded.is_some() && commit.change.resolves.is_some();
+        world.add("by key: the last shard is resolved", is_last.into());
         if let Some(by_key) = &commit.change.by_key {
             world.count("by key: saved");
             world.add("by key: keys in a file", u64::from(!by_key.keys.files().is_empty()));
