@@ -38,13 +38,6 @@ impl Local {
         self.part.bytes(&self.part.all_blocks()).end
     }
 
-    /// All its entries. None if the disk has failed.
-    pub fn entries(&self) -> Option<Vec<Entry>> {
-        let (mut file, mut bytes) = (self.file.lock(), Vec::new());
-        file.rewind().and_then(|()| file.read_to_end(&mut bytes)).ok()?;
-        Some(self.part.open(&self.part.all_blocks(), &bytes).ok()?.entries().collect())
-    }
-
     /// The entries of some ascending hashes. None if the disk has failed.
     pub fn find(&self, hashes: &[u128]) -> Option<Vec<Entry>> {
         let (mut file, mut bytes, mut found) = (self.file.lock(), Vec::new(), Vec::new());

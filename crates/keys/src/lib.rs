@@ -11,7 +11,7 @@
 //! `spec/format-index.md` is the specification.
 //!
 //! `part`, `directory` and `root` are the formats and their rules, with no I/O. `store` and `disk` move parts.
-//! `lookup`, `build` and `check` are what an [`Index`] does. `row_map` and `slice` are a resolver's own map of keys.
+//! `lookup`, `build` and `check` are what an [`Index`] does. `row_map`, `slice` and `sorted` are a resolver's own map of keys.
 
 #![warn(clippy::disallowed_methods)]
 
@@ -25,6 +25,7 @@ mod root;
 mod row_map;
 mod slice;
 mod sort;
+mod sorted;
 mod store;
 
 use std::collections::BTreeSet;

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use ledgerline_format::{RowId, Shards};
 use parking_lot::Mutex;
 
-use crate::slice::{Entry, Slice};
+use crate::slice::Slice;
+use crate::sorted::Entry;
 
 /// A slice is sorted in memory, and takes one file.
 const SLICE_ROWS: u64 = 1 << 20;
@@ -25,8 +26,8 @@ pub struct RowMap {
 impl RowMap {
     /// About how much a row takes in memory.
     pub const BYTES_PER_ROW: u64 = 30;
-    /// At most how much it takes on disk.
-    pub const DISK_BYTES_PER_ROW: u64 = 24;
+    /// About how much it takes on disk.
+    pub const DISK_BYTES_PER_ROW: u64 = Entry::BYTES as u64;
 
     /// An empty one for about so many rows, of which it keeps about `in_memory` there, or else all.
     pub fn new(shards: Shards, rows: u64, in_memory: Option<u64>) -> Self {

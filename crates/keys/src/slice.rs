@@ -2,42 +2,21 @@
 //!
 //! So a key costs at most one read of the disk. When the memory is full, the file is written anew.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
 
 use crc32c::{crc32c, crc32c_append};
-use ledgerline_format::{FileName, RowId, Time};
+use ledgerline_format::RowId;
 
-use crate::Sizes;
-use crate::disk::Local;
-use crate::part::{self, Part};
+use crate::sorted::{Entry, Sorted, Writer, damaged};
 
 /// A bucket is searched from end to end, and its own overhead is that of one entry.
 const BUCKET_ENTRIES: u64 = 24;
 const BUCKET_GROWTH: usize = 4;
-const NAME: FileName = FileName { stamp: Time(0), origin: 0, number: 0 };
-
-/// A `u128` would be padded to 32 bytes.
-#[derive(Clone, Copy, Debug)]
-pub struct Entry {
-    hash: [u64; 2],
-    row: RowId,
-}
-
-impl Entry {
-    pub fn new(hash: u128, row: RowId) -> Self {
-        Self { hash: [hash as u64, (hash >> 64) as u64], row }
-    }
-
-    fn hash(self) -> u128 {
-        u128::from(self.hash[1]) << 64 | u128::from(self.hash[0])
-    }
-
-    fn stored(self) -> part::Entry {
-        part::Entry { hash: self.hash(), file: 0, position: 0, row: self.row }
-    }
-}
+/// The places of so many entries that have left the file take the memory of one that is held.
+const TAKEN_PER_ENTRY: u64 = 8;
+/// A file is also written anew once one of its entries in so many has left it.
+const WRITTEN_PER_TAKEN: u64 = 12;
 
 /// A key may have several rows.
 #[derive(Debug)]
@@ -49,24 +28,18 @@ pub struct Slice {
     buckets: Vec<Vec<Entry>>,
     in_memory: u64,
     most_in_memory: u64,
-    sorted: Option<Local>,
-    /// The rows of that file that have been taken out.
-    taken: BTreeSet<RowId>,
+    sorted: Option<Sorted>,
     /// Until it is [settled](Self::settle), rows that have no room wait here, unsorted, with their checksum.
     waiting: Option<(File, u32)>,
     is_settled: bool,
-}
-
-fn damaged() -> io::Error {
-    io::Error::other("a temporary file of keys cannot be read back")
 }
 
 impl Slice {
     /// An empty one, which is quick for up to a few times so many rows.
     pub fn new(shared_bits: u32, rows: u64, most_in_memory: u64) -> Self {
         let buckets = vec![Vec::new(); (rows.min(most_in_memory) / BUCKET_ENTRIES + 1) as usize];
-        let (in_memory, sorted, taken, waiting, is_settled) = Default::default();
-        Self { shared_bits, buckets, in_memory, most_in_memory, sorted, taken, waiting, is_settled }
+        let (in_memory, sorted, waiting, is_settled) = Default::default();
+        Self { shared_bits, buckets, in_memory, most_in_memory, sorted, waiting, is_settled }
     }
 
     fn bucket_of(&mut self, hash: u128) -> &mut Vec<Entry> {
@@ -103,10 +76,8 @@ impl Slice {
             taken.extend(gone.map(|entry| (hash, entry.row)));
         }
         self.in_memory -= (taken.len() - before) as u64;
-        let Some(sorted) = &self.sorted else { return Ok(()) };
-        let stored = sorted.find(hashes).ok_or_else(damaged)?.into_iter();
-        let gone = stored.filter(|entry| entry.row < below && self.taken.insert(entry.row));
-        taken.extend(gone.map(|entry| (entry.hash, entry.row)));
+        let Some(sorted) = &mut self.sorted else { return Ok(()) };
+        hashes.iter().try_for_each(|hash| sorted.take(*hash, below, taken))?;
         self.make_room()
     }
 
@@ -127,13 +98,15 @@ impl Slice {
     }
 
     fn make_room(&mut self) -> io::Result<()> {
-        if self.in_memory + self.taken.len() as u64 <= self.most_in_memory {
+        let (written, taken) = self.sorted.as_ref().map_or((0, 0), |it| (it.written(), it.taken()));
+        if self.in_memory + taken / TAKEN_PER_ENTRY <= self.most_in_memory
+            && taken <= written / WRITTEN_PER_TAKEN
+        {
             return Ok(());
         } else if self.is_settled {
             return self.rewrite(|_| true).map(drop);
         }
-        let numbers = self.drain().flat_map(|Entry { hash: [low, high], row }| [low, high, row]);
-        let bytes = Vec::from_iter(numbers.map(u64::to_le_bytes)).into_flattened();
+        let bytes = Vec::from_iter(self.drain().map(Entry::to_bytes)).into_flattened();
         let (mut file, checksum) =
             self.waiting.take().map_or_else(|| tempfile::tempfile().map(|it| (it, 0)), Ok)?;
         file.write_all(&bytes)?;
@@ -148,33 +121,23 @@ impl Slice {
 
     /// Puts some of its rows in a new file, and forgets the others. Says how many it has.
     fn rewrite(&mut self, is_kept: impl Fn(RowId) -> bool) -> io::Result<u64> {
-        let mut new = Vec::from_iter(self.drain().map(Entry::stored));
+        let mut new = Vec::from_iter(self.drain());
         if let Some((mut file, checksum)) = self.waiting.take() {
             let mut bytes = Vec::new();
             file.rewind().and_then(|()| file.read_to_end(&mut bytes))?;
             (crc32c(&bytes) == checksum).then_some(()).ok_or_else(damaged)?;
-            let entries = bytes
-                .as_chunks()
-                .0
-                .as_chunks()
-                .0
-                .iter()
-                .map(|it: &[_; 3]| it.map(u64::from_le_bytes));
-            new.extend(entries.map(|[low, high, row]| Entry { hash: [low, high], row }.stored()));
+            new.extend(bytes.as_chunks().0.iter().map(Entry::from_bytes));
         }
         new.sort_unstable();
-        let old =
-            self.sorted.take().map_or(Some(Vec::new()), |it| it.entries()).ok_or_else(damaged)?;
-        let taken = std::mem::take(&mut self.taken);
-        let old = old.into_iter().filter(|entry| !taken.contains(&entry.row));
-        let all = Vec::from_iter(itertools::merge(old, new).filter(|entry| is_kept(entry.row)));
-        if !all.is_empty() {
-            let part = Part::describe(NAME, Sizes::USUAL.block_entries, &all);
-            let firsts = all.iter().step_by(part.block_entries as usize);
-            let fences = firsts.map(|entry| part::prefix(entry.hash)).collect();
-            let blocks = &part.encode(&all)[..part.bytes(&part.all_blocks()).end as usize];
-            self.sorted = Some(Local::write(part, blocks, fences)?);
+        let (mut new, mut writer) = (new.into_iter().peekable(), Writer::new()?);
+        let mut write = |entry: Entry| if is_kept(entry.row) { writer.push(entry) } else { Ok(()) };
+        if let Some(old) = self.sorted.take() {
+            old.for_each(|entry| {
+                std::iter::from_fn(|| new.next_if(|it| *it < entry)).try_for_each(&mut write)?;
+                write(entry)
+            })?;
         }
-        Ok(all.len() as u64)
+        new.try_for_each(write)?;
+        Ok(self.sorted.insert(writer.finish()?).written())
     }
 }

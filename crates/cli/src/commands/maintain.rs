@@ -49,6 +49,8 @@ pub struct Maintain {
 impl Maintain {
     pub async fn run(self, context: &Context) -> Result<()> {
         let lake = context.lake()?;
+        // It may keep a file open for each million keys.
+        ledgerline_serve::make_room_for_connections();
         let KeyRoom { memory, disk } = KeyRoom::default();
         let room = KeyRoom {
             memory: self.key_memory.unwrap_or(memory),
