@@ -409,6 +409,7 @@ impl Committer {
             let name = FileName { stamp, origin: objects.env().random(), number: 0 };
             let key = layout::file(self.log.id(), Area::Packs, name);
             let hedging = self.packer.begin_pack();
+            self.log.note_pack(name, &pack);
             self.start(
                 async move { Done::Pack(name, offsets, objects.put(&key, pack, hedging).await) },
             );
