@@ -11,6 +11,9 @@ use crate::{Edit, Writer};
 
 /// A relay takes a call of up to 1 MiB as an ordinary one.
 const MOST_ENCLOSED_BYTES: u64 = 768 << 10;
+/// Readers wait for a resolve, and then want its sets. These are of about 150,000 rows, whose keys
+/// took five times as much of the log.
+const MOST_RESOLVE_BYTES: usize = 512 << 10;
 /// The hashes of 4,096 keys. Every reader of the log fetches these, so they must stay far fewer.
 const MOST_SET_BYTES: usize = 64 << 10;
 
@@ -46,9 +49,12 @@ impl Writer {
     /// Whether an edit has sets to upload. One whose rows need no put is spared one for its keys.
     pub(crate) fn must_store_sets(&self, edit: &Edit) -> bool {
         let rides_along = |change: &Change| {
+            let bytes = inline_set_bytes(change).sum::<usize>();
+            if change.scope().is_some() {
+                return bytes <= MOST_RESOLVE_BYTES;
+            }
             let definition = self.logs().log(edit.table).last_definition();
-            inline_set_bytes(change).sum::<usize>() <= MOST_SET_BYTES
-                && definition.is_some_and(|it| it.wants_enclosed_files())
+            bytes <= MOST_SET_BYTES && definition.is_some_and(|it| it.wants_enclosed_files())
         };
         edit.change.as_deref().is_some_and(|it| holds_large_sets(it) && !rides_along(it))
     }

@@ -8,7 +8,6 @@ use ledgerline_format::upgrade::Required;
 use ledgerline_format::{
     Action, Attached, Basis, Change, RowId, Scope, Shards, SupersededAt, Unresolved, backlog_weight,
 };
-use ledgerline_manifest::{detach_large_sets, inline_set_bytes};
 
 use crate::by_key::MOST_KEYS_HELD;
 use crate::chore::{Chore, Lease};
@@ -23,8 +22,6 @@ const LOOK_EVERY: u64 = MOST_BACKLOG / 4;
 const RESOLVE_TRIES: usize = 4;
 /// A resolver takes in at once as many keys as fit its memory at so many bytes each. It needs a quarter of that.
 const ROOM_PER_KEY: u64 = 384;
-/// Readers wait for a resolve, so its sets go in its segment up to this length. That saves a put and a get.
-const CARRIED_BYTES: usize = 64 << 10;
 
 /// A superseded row's id, and the version of the first change that superseded it.
 pub type DatedRow = (RowId, Version);
@@ -81,7 +78,7 @@ impl Table {
         mut rows: Vec<DatedRow>,
         is_dated: bool,
     ) -> Result<Option<Version>> {
-        let (table, objects) = (Self { token: None, ..self.clone() }, self.lake.logs().objects());
+        let table = Self { token: None, ..self.clone() };
         let (version, sharded) = (scope.through, Some(scope).filter(|it| it.shards != Shards::ALL));
         let (operation, resolves) = (Operation::Resolve, sharded.is_none().then_some(version));
         let mut change = Change { operation, resolves, sharded, ..Change::default() };
@@ -102,13 +99,7 @@ impl Table {
             });
             (change.kill, change.superseded_at) = sets.await?;
         }
-        let commit = async {
-            if inline_set_bytes(&change).sum::<usize>() > CARRIED_BYTES {
-                change = detach_large_sets(objects, table.id, change).await?;
-            }
-            table.commit_change(change, Some(Basis { version, read: None, seen: None })).await
-        };
-        match commit.await {
+        match table.commit_change(change, Some(Basis { version, read: None, seen: None })).await {
             Ok(commit) => Ok(Some(commit.version)),
             Err(Error::Conflict { .. } | Error::Expired(_)) => Ok(None),
             Err(error) => Err(error),

@@ -4,23 +4,24 @@
 //! keys reads nearly all of it. Row ids outlast compaction. So a maintainer reads every key once, keeps
 //! those of its shards, and then follows the log as a subscriber does: a resolve reads only the new rows.
 
+use std::pin::pin;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline::{
     DatedRow, Definition, Operation, Plan, Result, Table, TableView, Target, Version,
 };
 use ledgerline_data::memory::cannot_spill;
-use ledgerline_data::{ROW_ID_COLUMN, Reader, compute, key_hashes, row_ids};
+use ledgerline_data::{ROW_ID_COLUMN, Reader, compute, key_hashes, parallelism, row_ids};
 use ledgerline_format::{
     Among, Bounds, Change, Commit, Filter, IdSet, Scope, Shards, Unresolved, backlog_weight,
 };
 use ledgerline_keys::RowMap;
-use ledgerline_log::Follower;
 use ledgerline_manifest::fetch;
 use tokio::time::{Instant, timeout_at};
 
+use super::read_ahead::ReadAhead;
 use super::room::{Room, Space};
 
 /// A map that was made for fewer rows is quick for this many.
@@ -32,8 +33,6 @@ const TAKES_AT_ONCE: usize = 8;
 /// A disk serves many reads at once, so there each has only so many keys.
 const KEYS_PER_DISK_THREAD: usize = 256;
 const DISK_THREADS: usize = 32;
-/// Each holds about 150 MB.
-const SETTLED_AT_ONCE: usize = 4;
 const SETS_AT_ONCE: usize = 32;
 /// Putting a row in the map takes as long as decoding so many bytes.
 const EFFORT_PER_ROW: u64 = 64;
@@ -45,7 +44,7 @@ const EFFORT_PER_ROW: u64 = 64;
 #[derive(Debug)]
 pub struct LiveRows {
     version: Version,
-    follower: Follower,
+    follower: ReadAhead,
     /// Any version with the latest definition, to read files by.
     reading: TableView,
     map: RowMap,
@@ -61,8 +60,8 @@ pub struct LiveRows {
     unresolved: Vec<(Version, u64)>,
     /// For each shard, the version up to which it has seen it resolved.
     resolved: Vec<Version>,
-    /// Its own last resolve.
-    own: Option<Version>,
+    /// Its own last resolve, which it may read in the log before it is told that it is saved.
+    own: Option<Scope>,
     /// It goes on resolving any other shards only until somebody else does.
     pub claimed: Shards,
 }
@@ -86,7 +85,7 @@ impl LiveRows {
         }
         let mut loaded = Self {
             version: view.version(),
-            follower: table.lake().logs().follow(table.id(), log.mark),
+            follower: ReadAhead::new(table.lake().logs().follow(table.id(), log.mark)),
             reading: view.clone(),
             map: compute(expected, move || Ok(RowMap::new(shards, expected, in_memory))).await?,
             space,
@@ -106,7 +105,7 @@ impl LiveRows {
         let parts = shards.iter().map(|shard| loaded.map.only([shard].into_iter().collect()));
         let settled = stream::iter(Vec::from_iter(parts))
             .map(|map| compute(effort, move || map.settle().map_err(cannot_spill)));
-        settled.buffer_unordered(SETTLED_AT_ONCE).try_collect::<()>().await?;
+        settled.buffer_unordered(parallelism()).try_collect::<()>().await?;
         let changes = log.unresolved_among(&Among::Range(0..=u128::MAX, shards)).await?;
         loaded.supersede(changes).await?;
         Ok(Some(loaded))
@@ -178,15 +177,29 @@ impl LiveRows {
         Ok(Some(both))
     }
 
-    /// Resolves the version that it has come to. It learns of that, as of any resolve, by following on.
-    pub async fn resolve(&mut self, is_dated: bool) -> Result<Option<Version>> {
-        if self.unresolved.is_empty() {
-            return Ok(None);
+    /// Moves on until something else is done.
+    pub async fn follow_during(mut self, other: impl Future<Output = ()>) -> Result<Option<Self>> {
+        let mut other = pin!(other);
+        loop {
+            let commits = tokio::select! {
+                biased;
+                () = &mut other => return Ok(Some(self)),
+                commits = self.follower.next() => commits?,
+            };
+            let Some(next) = self.take_in(commits).await? else { return Ok(None) };
+            self = next;
         }
-        let scope = Scope { shards: self.shards(), through: self.version };
+    }
+
+    /// A resolve of the version that it has come to. It learns of that, as of any resolve, by following on.
+    pub fn resolve(&mut self, is_dated: bool) -> BoxFuture<'static, Result<Option<Version>>> {
+        if self.unresolved.is_empty() {
+            return Box::pin(async { Ok(None) });
+        }
+        let scope = *self.own.insert(Scope { shards: self.shards(), through: self.version });
         let rows = self.superseded.iter().map(|(row, _)| *row).collect();
-        self.own = self.reading.table().mark_superseded(scope, rows, is_dated).await?;
-        Ok(self.own)
+        let table = self.reading.table().clone();
+        Box::pin(async move { table.mark_superseded(scope, rows, is_dated).await })
     }
 
     async fn take_in(mut self, commits: Vec<Commit>) -> Result<Option<Self>> {
@@ -233,7 +246,7 @@ impl LiveRows {
         for commit in commits {
             let Some(Scope { shards, through }) = commit.change.scope() else { continue };
             shards.iter().for_each(|shard| self.resolved[shard as usize] = through);
-            if Some(commit.mark.version) != self.own {
+            if commit.change.scope() != self.own {
                 kept = kept - (shards - self.claimed);
             }
         }

@@ -1,10 +1,12 @@
 //! When a table's next resolve is made, and by what means.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::maybe_done;
 use ledgerline::chore::Chore;
 use ledgerline::{Error, Result, Table, TableView, Target, Version};
 use ledgerline_data::Task;
@@ -63,6 +65,8 @@ pub struct Rounds<'a> {
     rows: Option<LiveRows>,
     /// Those, while they are read beside resolves that do without them.
     loading: Option<Task<Option<LiveRows>>>,
+    /// The next round's look at the table, if that has begun.
+    look: Option<Task<TableView>>,
     /// When it last found no room for some.
     lacked_room: Option<Instant>,
     /// Present while the table is too much for one maintainer.
@@ -78,7 +82,7 @@ pub struct Rounds<'a> {
 
 impl<'a> Rounds<'a> {
     pub fn new(shared: &'a Shared, table: &'a Table, places: &'a Arc<Places>, lease: u64) -> Self {
-        let (lacked_room, crew) = Default::default();
+        let (look, lacked_room, crew) = Default::default();
         let (rows, loading, last, last_heavy, resolved, recent) = Default::default();
         Self {
             shared,
@@ -87,6 +91,7 @@ impl<'a> Rounds<'a> {
             lease,
             rows,
             loading,
+            look,
             lacked_room,
             crew,
             last,
@@ -109,7 +114,11 @@ impl<'a> Rounds<'a> {
     pub async fn next(&mut self) -> Result<Option<Duration>> {
         // It gives this up before it waits for changes, or a few streams would have all the places.
         let place = self.places.resolves.acquire().await;
-        let (began, view) = (Instant::now(), self.table.view(Target::Latest).await?);
+        let began = Instant::now();
+        let view = match self.look.take() {
+            Some(look) => look.await?,
+            None => self.table.view(Target::Latest).await?,
+        };
         let (keys, last) = (view.log_view().backlog(), self.last.replace(began));
         let (head, is_awaited) = (self.table.last_head().await?, view.readers_await_resolves());
         let is_taken = self.is_taken(&head.state, keys);
@@ -139,7 +148,7 @@ impl<'a> Rounds<'a> {
         let is_heavy =
             was_heavy || keys >= HEAVY_BACKLOG || is_prompt && keys > 0 && load >= HEAVY_BACKLOG;
         self.shared.found(if is_heavy { Backlog::Heavy } else { Backlog::Light });
-        if keys == 0 && is_prompt {
+        if is_prompt && (keys == 0 || self.rows.is_some()) {
             drop(place);
             self.keep_up(&view).await?;
             return Ok(Some(Duration::ZERO));
@@ -185,7 +194,6 @@ impl<'a> Rounds<'a> {
         }
         if is_awaited {
             if self.rows.is_some() {
-                sleep_until(began + PROMPT_PAUSE).await;
                 self.keep_up(&view).await?;
             }
             return Ok(Some(PROMPT_PAUSE));
@@ -258,9 +266,12 @@ impl<'a> Rounds<'a> {
     fn begin_to_load(&mut self, view: &TableView, shards: Shards) {
         let (view, room) = (view.clone(), self.places.room.clone());
         let load = async move {
+            let began = Instant::now();
             let Some(rows) = Box::pin(LiveRows::load(&view, shards, &room)).await? else {
                 return Ok(None);
             };
+            let (table, shards, took) = (view.table().name(), shards.len(), began.elapsed());
+            tracing::info!(table, shards, ?took, "read the keys");
             // So that the shards which are being resolved do not wait for these to catch up.
             Box::pin(rows.follow(view.table().version().await?)).await
         };
@@ -305,30 +316,56 @@ impl<'a> Rounds<'a> {
             {}
             return Ok(());
         }
-        while Instant::now() < deadline && self.rows.is_some() {
-            let (began, last) = (Instant::now(), self.resolved.map_or(0, |(version, _)| version));
+        // Resolves go on while it looks at the table for the next round.
+        let table = self.table.clone();
+        let look = Task::spawn(async move {
+            sleep_until(deadline).await;
+            table.view(Target::Latest).await
+        });
+        while !look.is_finished() && Instant::now() < deadline + BETWEEN_LOOKS {
+            let last = self.resolved.map_or(0, |(version, _)| version);
             self.step(async |rows| rows.follow(last.max(view.version())).await).await?;
             self.step(async |rows| rows.await_change(lost_at, deadline).await).await?;
-            let Some(rows) =
-                self.rows.as_mut().filter(|rows| rows.backlog() > 0 && rows.version() > lost_at)
+            let Some(version) = (self.rows.as_ref())
+                .filter(|rows| rows.backlog() > 0 && rows.version() > lost_at)
+                .map(LiveRows::version)
             else {
                 break;
             };
             self.shared.promise(*self.shared.backlog.lock() != Backlog::Taken);
-            let version = rows.version();
-            let (keys, resolved) = (rows.backlog(), Box::pin(rows.resolve(true)).await?);
-            self.note(resolved, keys, began, true);
-            if self.resolved_within(STAYS_HEAVY) >= HEAVY_BACKLOG {
-                self.last_heavy = Some(Instant::now());
-            }
-            match (resolved, &self.crew) {
-                (Some(_), _) => sleep_until(began + PROMPT_PAUSE).await,
+            match (self.resolve_promptly().await?, &self.crew) {
+                (Some(_), _) => {}
                 // Whoever had its shards before goes on until it has won once, so it must not come late.
                 (None, Some(_)) => lost_at = version,
                 (None, None) => break,
             }
         }
+        if Instant::now() >= deadline {
+            self.look = Some(look);
+        }
         Ok(())
+    }
+
+    /// Resolves the version that its rows have come to. They follow the log until the next resolve is
+    /// due, or that would begin with all that came meanwhile, and a slow one would make the next slow too.
+    async fn resolve_promptly(&mut self) -> Result<Option<Version>> {
+        let Some(rows) = &mut self.rows else { return Ok(None) };
+        let (began, keys, resolve) = (Instant::now(), rows.backlog(), rows.resolve(true));
+        let mut resolve = pin!(maybe_done(Task::spawn(async move {
+            let resolved = resolve.await?;
+            if resolved.is_some() {
+                sleep_until(began + PROMPT_PAUSE).await;
+            }
+            Ok(resolved)
+        })));
+        self.step(async |rows| rows.follow_during(resolve.as_mut()).await).await?;
+        resolve.as_mut().await;
+        let resolved = resolve.take_output().unwrap_or(Ok(None))?;
+        self.note(resolved, keys, began, true);
+        if self.resolved_within(STAYS_HEAVY) >= HEAVY_BACKLOG {
+            self.last_heavy = Some(Instant::now());
+        }
+        Ok(resolved)
     }
 
     /// Moves its rows on, if it has any. It loses them if the log no longer leads on from them.
@@ -371,7 +408,7 @@ impl<'a> Rounds<'a> {
             )?;
         }
         if let Some(rows) = &mut self.rows {
-            return Box::pin(rows.resolve(view.readers_await_resolves())).await;
+            return rows.resolve(view.readers_await_resolves()).await;
         }
         match Box::pin(view.resolve()).await? {
             None => Box::pin(self.table.resolve()).await,
