@@ -8,7 +8,7 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledgerline_data::{
     FileBatches, Positions, Predicate, ROW_ID_COLUMN, Reader, compute, key_hashes, row_ids,
 };
-use ledgerline_format::{FileId, Filter, IdSet, Location, Totals, Unresolved};
+use ledgerline_format::{Among, Commit, FileId, Filter, IdSet, Location, Totals, Unresolved};
 use ledgerline_keys::{Entry, Found, Index, KeySource, Live, Reuse};
 
 use crate::by_key::Named;
@@ -23,13 +23,15 @@ const HASHED_AT_ONCE: usize = 4;
 const SMALL_FILES_AT_ONCE: usize = 128;
 const SMALL_FILE_BYTES: u64 = 256 << 10;
 const MEDIUM_FILE_BYTES: u64 = 32 << 20;
+/// Young files that hold less than this are too far from a target to be merged soon.
+const GATHERED_BYTES: u64 = 64 << 20;
 
 /// For how long compaction is expected to replace a new file, by its size.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Fleeting {
     /// A file of up to `SMALL_FILE_BYTES`.
     pub small: Duration,
-    /// One of up to `MEDIUM_FILE_BYTES`.
+    /// One of up to `MEDIUM_FILE_BYTES`, if that time brings `GATHERED_BYTES` of them.
     pub medium: Duration,
 }
 
@@ -98,7 +100,12 @@ impl TableView {
     pub async fn extend_index(&self, left_out: Fleeting) -> Result<u64> {
         let Some(index) = self.key_index() else { return Ok(0) };
         self.definition().check_writable()?;
-        index.extend(&self.live().await?, &Settled { view: self, left_out }).await
+        let (live, mut settled) = (self.live().await?, Settled { view: self, left_out });
+        let young = live.files.iter().filter(|live| settled.is_young(live));
+        if young.map(|live| live.file.bytes).sum::<u64>() < GATHERED_BYTES {
+            settled.left_out.medium = Duration::ZERO;
+        }
+        index.extend(&live, &settled).await
     }
 
     /// Merges the index's runs until they are few, or no more than `left`.
@@ -170,8 +177,11 @@ impl TableView {
             futures::try_join!(index.find(hashes, files, Reuse::Unlikely), view.named())?;
         let changes = named.map_or(&[][..], |(changes, _)| changes);
         // The newest files are not indexed, but those of changes by key come with their keys.
-        let lacks_them =
-            |live: &&LiveFile| Unresolved::keys_of(changes, live).is_some_and(<[_]>::is_empty);
+        let recent = self.upserted_without(hashes);
+        let lacks_them = |live: &&LiveFile| {
+            recent.contains(live.id)
+                || Unresolved::keys_of(changes, live).is_some_and(<[_]>::is_empty)
+        };
         let known = indexed.iter().chain(unindexed.iter().filter(lacks_them).map(|live| live.id));
         let mut positions = Positions::from_iter(known.map(|id| (id, Vec::new())));
         for &Entry { file, position, .. } in &entries {
@@ -180,6 +190,17 @@ impl TableView {
         positions.values_mut().for_each(|rows| rows.sort_unstable());
         view.positions = Arc::new(positions);
         Ok((view, entries))
+    }
+
+    /// The files of the upserts since its checkpoint, resolved or not, that have none of these keys.
+    fn upserted_without(&self, hashes: &[u128]) -> IdSet {
+        let lacks_them = |commit: &&Commit| {
+            let keys = commit.change.by_key.as_ref().and_then(|it| it.keys.get());
+            keys.is_some_and(|keys| Among::Keys(hashes).select(keys).as_slice().is_empty())
+        };
+        let files = (self.view.tail.iter().filter(lacks_them))
+            .flat_map(|commit| commit.added_if(|file| file.amends && file.stored_ids.is_none()));
+        files.map(|live| live.id).collect()
     }
 
     /// Narrows it to the keys that a condition names, if no other row can meet it.
@@ -198,12 +219,8 @@ struct Settled<'a> {
     left_out: Fleeting,
 }
 
-impl KeySource for Settled<'_> {
-    fn entries(&self, files: Vec<LiveFile>) -> BoxStream<'_, Result<Vec<Entry>>> {
-        self.view.entries(files)
-    }
-
-    fn may_read(&self, live: &LiveFile) -> bool {
+impl Settled<'_> {
+    fn is_young(&self, live: &LiveFile) -> bool {
         let now = self.view.timestamp();
         let least_age = match live.file.bytes {
             bytes if bytes <= SMALL_FILE_BYTES => self.left_out.small,
@@ -211,9 +228,18 @@ impl KeySource for Settled<'_> {
             _ => Duration::ZERO,
         };
         // A stamp that is far ahead came from a wrong clock, and says nothing of its age.
-        let is_young = matches!(&live.file.location, Location::Own(name)
-            if now.since(name.stamp).max(name.stamp.since(now)) < least_age);
-        !is_young && self.view.may_read(live)
+        matches!(&live.file.location, Location::Own(name)
+            if now.since(name.stamp).max(name.stamp.since(now)) < least_age)
+    }
+}
+
+impl KeySource for Settled<'_> {
+    fn entries(&self, files: Vec<LiveFile>) -> BoxStream<'_, Result<Vec<Entry>>> {
+        self.view.entries(files)
+    }
+
+    fn may_read(&self, live: &LiveFile) -> bool {
+        !self.is_young(live) && self.view.may_read(live)
     }
 }
 

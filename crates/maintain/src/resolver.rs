@@ -196,9 +196,7 @@ impl Shared {
         let mut last = Instant::now();
         loop {
             sleep(PRESSED_PAUSE).await;
-            let pause =
-                self.pause() * if self.stream() == Stream::ResolvedFromMemory { 2 } else { 1 };
-            if *self.backlog.lock() == Backlog::Taken || last.elapsed() < pause {
+            if *self.backlog.lock() == Backlog::Taken || last.elapsed() < self.pause() {
                 continue;
             }
             if let Err(error) = caught(Box::pin(self.index(&table))).await {
