@@ -1,4 +1,4 @@
-//! Damages the newest golden lake. `PROPTEST_CASES` and `PROPTEST_RNG_SEED` make a longer search.
+//! Damages the fullest golden lake. `PROPTEST_CASES` and `PROPTEST_RNG_SEED` make a longer search.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -15,12 +15,11 @@ use proptest::sample::Index;
 use proptest::test_runner::{Config, RngSeed};
 
 use crate::mutate::{frames, kind, mutate, mutations, numeric_fields, set_all};
-use crate::{DAY, Objects, carry_on, load, open, releases, transcript};
+use crate::{DAY, Objects, carry_on, load, open, root, transcript};
 
 const THREADS: usize = 6;
 
-pub static LAKE: LazyLock<Objects> =
-    LazyLock::new(|| load(&releases().last().unwrap().join("lake"), ""));
+pub static LAKE: LazyLock<Objects> = LazyLock::new(|| load(&root().join("0.3/lake"), ""));
 
 pub fn config(cases: u32) -> Config {
     let mut config = Config { failure_persistence: None, ..Config::default() };

@@ -5,6 +5,7 @@ mod fuzz;
 mod make;
 mod mutate;
 mod requests;
+mod resolves;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;

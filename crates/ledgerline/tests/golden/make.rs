@@ -7,7 +7,8 @@ use ledgerline::arrow::array::RecordBatch;
 use ledgerline::arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use ledgerline::arrow::json::ReaderBuilder;
 use ledgerline::{
-    CompactOptions, Isolation, Lake, Result, Table, TableOptions, Target, Token, VacuumOptions,
+    CompactOptions, Isolation, Lake, Options, Result, Table, TableOptions, Target, Token,
+    VacuumOptions,
 };
 use ledgerline_bucket::{Bucket, Hedging, Memory};
 use ledgerline_commit::{Edit, Local, Writer};
@@ -16,17 +17,19 @@ use ledgerline_format::{
     Action, Change, DataFile, Filter, Location, LogId, NamespaceEdit, Reservation, TableId,
 };
 
-use crate::{DAY, WRITTEN, env, options, root, transcript};
+use crate::{DAY, WRITTEN, env, options, resolves, root, transcript};
 
 #[tokio::test(start_paused = true)]
 #[ignore = "writes to tests/golden: run scripts/write-golden"]
 async fn write_a_golden_lake() {
-    let release = root().join(std::env::var("LEDGERLINE_GOLDEN").unwrap());
+    let name = std::env::var("LEDGERLINE_GOLDEN").unwrap();
+    let release = root().join(&name);
     std::fs::create_dir(&release).unwrap();
     let env = env(1, WRITTEN);
     let bucket = Arc::new(Memory::new(env.clone()));
-    let lake = Lake::new(bucket.clone(), env, options());
-    fill(&lake).await.unwrap();
+    let index_sizes = if name == resolves::NAME { resolves::SIZES } else { options().index_sizes };
+    let lake = Lake::new(bucket.clone(), env, Options { index_sizes, ..options() });
+    if name == resolves::NAME { resolves::fill(&lake).await } else { fill(&lake).await }.unwrap();
     std::fs::write(release.join("expected.txt"), transcript(&lake).await.unwrap()).unwrap();
     lake.close().await;
     for object in bucket.list("", None).await.unwrap() {
@@ -208,12 +211,12 @@ pub async fn checkpoint(lake: &Lake, log: LogId) -> Result<()> {
     lake.writer().checkpoint(&log, &*log.refresh().await?).await.map(drop)
 }
 
-fn plain_schema() -> SchemaRef {
+pub fn plain_schema() -> SchemaRef {
     let columns = [("id", DataType::Int64), ("depot", DataType::Utf8), ("kg", DataType::Int32)];
     Arc::new(Schema::new(columns.map(|(name, kind)| Field::new(name, kind, true)).to_vec()))
 }
 
-fn plain(ids: impl IntoIterator<Item = usize>) -> Vec<RecordBatch> {
+pub fn plain(ids: impl IntoIterator<Item = usize>) -> Vec<RecordBatch> {
     let depot = |id| ["lyon", "oslo"][id % 2];
     let row = |id| format!(r#"{{"id": {id}, "depot": "{}", "kg": {}}}"#, depot(id), id * 10);
     parse(plain_schema(), &ids.into_iter().map(row).collect::<String>())
