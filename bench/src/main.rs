@@ -164,7 +164,12 @@ fn runtime_for(part: &Part, folder: &Path) -> Result<Runtime> {
             Builder::new_multi_thread().worker_threads(threads.max(1)).enable_all().build()
         }
         // As `ledgerline maintain` has.
-        Role::Upkeep if part.index < workload()?.upkeep.maintainers => Runtime::new(),
+        Role::Upkeep if part.index < workload()?.upkeep.maintainers => {
+            if let megabytes @ 1.. = workload()?.upkeep.memory_mb {
+                ledgerline_data::memory::choose_limit(megabytes * 1_000_000);
+            }
+            Runtime::new()
+        }
         Role::Merges | Role::Upkeep | Role::Scanner => {
             // In earnest these have machines of their own.
             rustix::process::nice(10)?;

@@ -148,7 +148,7 @@ pub struct Merges {
 #[serde(deny_unknown_fields)]
 pub struct Upkeep {
     pub maintainers: usize,
-    pub key_memory_mb: u64,
+    pub memory_mb: u64,
     pub key_disk_mb: u64,
     pub compactors: usize,
     pub compact_every_s: f64,

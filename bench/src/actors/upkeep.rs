@@ -11,6 +11,7 @@ use super::{Process, together};
 use crate::record::{Chore, Record};
 use crate::rows::table_name;
 use crate::schedule::{chance, periodic};
+use crate::stage::peak_megabytes;
 
 pub async fn upkeep(process: &Arc<Process>) -> Result<()> {
     let (part, workload) = (process.part, &process.plan.workload);
@@ -26,11 +27,11 @@ pub async fn upkeep(process: &Arc<Process>) -> Result<()> {
 
 /// All that it did is written down at the end, as one compaction and one cleanup.
 async fn maintain(process: Arc<Process>) -> Result<()> {
-    let (plan, maintainer) = (&process.plan, Maintainer::new(&process.cleaners_lake()?));
-    let [memory, disk] = [plan.workload.upkeep.key_memory_mb, plan.workload.upkeep.key_disk_mb]
-        .map(|mb| mb * 1_000_000);
-    let maintainer =
-        if memory + disk > 0 { maintainer.with_room(KeyRoom { memory, disk }) } else { maintainer };
+    let (plan, mut room) = (&process.plan, KeyRoom::default());
+    if plan.workload.upkeep.key_disk_mb > 0 {
+        room.disk = plan.workload.upkeep.key_disk_mb * 1_000_000;
+    }
+    let maintainer = Maintainer::new(&process.cleaners_lake()?).with_room(room);
     let (began, end) = (plan.now(), plan.sleep_until(plan.workload.duration_s));
     let failure = process.in_time(maintainer.run(end)).await.err();
     let MaintainReport { compaction, vacuum, failures, .. } = maintainer.report();
@@ -38,6 +39,7 @@ async fn maintain(process: Arc<Process>) -> Result<()> {
     process.recorder.write(&Record::Chore(compacted(chore.clone(), compaction)));
     process.recorder.write(&Record::Chore(cleaned(Chore { failure, ..chore }, vacuum)));
     process.gauge([("maintainer_failures", failures as f64)]);
+    process.gauge([("maintainer_mb", peak_megabytes().unwrap_or_default())]);
     Ok(())
 }
 

@@ -166,6 +166,7 @@ impl Figures {
             series("maintainer_failures").map(|(_, v)| v).sum1::<f64>(),
         );
         self.set("memory.writer_mb", series("writer_mb").map(|(_, v)| v).reduce(f64::max));
+        self.set("memory.maintainer_mb", series("maintainer_mb").map(|(_, v)| v).reduce(f64::max));
         let [put, get] =
             ["put_s", "get_s"].map(|name| Waits::of_seconds(series(name).map(|s| s.1)));
         for (verb, waits) in [("put", &put), ("get", &get)] {

@@ -7,6 +7,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline::{Lake, ScanOptions, Target, Time, Version};
 use ledgerline_bucket::{Env, Objects, Policy};
 use ledgerline_format::{Basis, Change, Operation};
+use ledgerline_maintain::{KeyRoom, Maintainer};
 use ledgerline_manifest::{attach_ids, attach_keys};
 use ledgerline_serve::{Listen, terminated};
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,8 @@ pub enum Job {
     Merge { keys: u64, basis: Version },
     /// Commits as fast as it is answered.
     Flood(Callers),
+    /// Maintains the lake, with so much memory for keys.
+    Maintain { key_memory_mb: u64 },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -85,6 +88,10 @@ impl Job {
                     bytes: meter.total().bytes_received,
                     peak_mb: peak_megabytes().unwrap_or_default() as u64,
                 })
+            }
+            Self::Maintain { key_memory_mb } => {
+                let room = KeyRoom { memory: key_memory_mb * 1_000_000, ..KeyRoom::default() };
+                json!(Maintainer::new(&open(bucket)).with_room(room).run(terminated()).await?)
             }
             Self::Flood(callers) => json!(callers.run(open(bucket)).await?),
             Self::Giant { files } => json!(giant(&open(bucket), &meter, files).await?),

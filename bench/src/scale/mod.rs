@@ -9,6 +9,7 @@ mod history;
 mod idle;
 mod ingest;
 mod jobs;
+mod resolve;
 mod streams;
 
 use std::process::Stdio;
@@ -49,6 +50,8 @@ enum Trial {
     Flood(flood::Args),
     /// What a maintainer spends on tables that nobody writes to.
     Idle(idle::Args),
+    /// How many keys a second one, two and four maintainers resolve in one table.
+    Resolve(resolve::Args),
 }
 
 pub async fn run(Args { trial, settings }: Args) -> Result<()> {
@@ -60,6 +63,7 @@ pub async fn run(Args { trial, settings }: Args) -> Result<()> {
         Trial::Ingest(args) => ingest::ingest(args, &settings).await,
         Trial::Flood(args) => flood::flood(args, &settings).await,
         Trial::Idle(args) => idle::idle(args, &settings).await,
+        Trial::Resolve(args) => resolve::resolve(args, &settings).await,
     }
 }
 
