@@ -9,7 +9,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use ledgerline::Time;
-use ledgerline_bucket::{Bucket, Creation, Failure, Listed, Object};
+use ledgerline_bucket::{Bucket, Creation, Errand, Failure, Listed, Object};
 use ledgerline_format::{Segment, codec, layout};
 
 /// A bucket that dates each segment that it got before `until` as the segment dates itself.
@@ -48,8 +48,28 @@ impl Bucket for Backdated {
         self.inner.list(prefix, after).await
     }
 
+    async fn credential(&self) -> Option<[u8; 32]> {
+        self.inner.credential().await
+    }
+
+    async fn sign(&self, errand: &Errand) -> Option<String> {
+        self.inner.sign(errand).await
+    }
+
+    fn has_global_name(&self) -> bool {
+        self.inner.has_global_name()
+    }
+
     fn is_remote(&self) -> bool {
         self.inner.is_remote()
+    }
+
+    fn dates_replies(&self) -> bool {
+        self.inner.dates_replies()
+    }
+
+    fn date(&self) -> Option<Time> {
+        self.inner.date()
     }
 }
 
