@@ -61,6 +61,32 @@ Since those runs, a scan or a plan that reads the key's columns anyway does not 
 
 One key gained nothing at this backlog. Its bytes are probably the key columns of files that are not indexed yet. `tenfold-changes`, Spark's splits and the catalog were not timed.
 
+## Through each interface
+
+[A review](reviews/resolves-and-merges-by-index.md) timed an optimised `6b38455c` on tables that it was not tuned to: six columns, with a text and a random number for the key, indexed by `compact`.
+One node of our store had the `s3` latencies, with a relay and a maintainer. The stream offered 20 upserts of 100 keys a second, a fifth of them skewed.
+Each figure is a median of five calls, on a kept handle, with no cache in Python and SQL. The command starts anew each time. A proxy in Python counted each caller's requests to the store, hedged copies too. Every count of rows was right.
+**The machine's load was 50 to 123 on 32 cores,** so trust processor time, requests and bytes. It doubled during the large table's reads of one column beside the stream, and those times say little.
+
+| ms; processor ms; requests; MB | 20,000 rows | Beside the stream | 8 million rows | Beside the stream |
+|---|---|---|---|---|
+| `count`, by Python | 66; 3; 8; 0.00 | 235; 27; 41; 1.54 | 59; 2; 6; 0.00 | 269; 13; 42; 0.07 |
+| `count`, by SQL | 78; 8; 7; 0.00 | 269; 60; 61; 1.30 | 72; 9; 6; 0.00 | 313; 20; 44; 0.05 |
+| `count`, by the command | 296; 72; 24; 0.01 | 589; 143; 114; 2.00 | 256; 65; 23; 0.01 | 785; 97; 118; 0.45 |
+| `count`, by Java | 64; 10; 6; 0.00 | 304; 60; 71; 1.86 | 51; 0; 5; 0.00 | 239; 20; 35; 0.06 |
+| One column, by Python | 101; 5; 7; 0.70 | 278; 79; 122; 2.06 | 207; 226; 30; 43.73 | 921; 314; 193; 46.00 |
+| One column, by SQL | 94; 15; 7; 0.70 | 243; 122; 147; 2.17 | 276; 316; 55; 47.15 | 2634; 395; 196; 56.89 |
+| One column, by the command | 222; 88; 16; 0.71 | 417; 172; 52; 2.19 | 364; 435; 41; 43.74 | 3633; 553; 249; 48.09 |
+| One column, by Java | 105; 20; 7; 0.70 | 234; 130; 74; 2.19 | 212; 280; 29; 43.73 | 1110; 540; 140; 45.61 |
+| One key, by Python | 93; 9; 7; 0.70 | 257; 49; 80; 1.31 | 153; 9; 15; 0.44 | 293; 33; 62; 0.68 |
+| One key, by SQL | 101; 16; 7; 0.70 | 251; 29; 27; 1.42 | 173; 34; 32; 2.71 | 339; 53; 76; 2.94 |
+| One key, by the command | 290; 75; 22; 0.71 | 566; 114; 67; 2.09 | 379; 81; 32; 0.53 | 874; 112; 106; 1.11 |
+| One key, by Java | 112; 20; 7; 0.70 | 228; 70; 79; 2.60 | 332; 1150; 36; 66.41 | 1511; 1200; 487; 70.80 |
+
+Beside the stream a large table's `count` reads no key and takes about 200 ms longer. The small table gets no ids from resolves, so its `count` costs more than the large one's.
+
+Java's one key was a `Where`, which never asked the index. With that mended, an unoptimised library made 14 requests for 0.50 MB at rest, and 72 for 1.14 MB beside the stream. SQL's 2.7 MB for one key was not traced.
+
 ## Not waiting in vain
 
 A reader waits only while a maintainer has reserved the chore, and for as long as reading the keys would take. A reservation outlives its maintainer by 12 s, though.

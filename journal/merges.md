@@ -18,6 +18,19 @@ The figures are from optimised builds through Python, on one node of our store w
 | Its fourth | 1.5; 1.3; 1,334; 153 | 0.52; 0.15; 1,029; 3.8 |
 | `changes` of an upsert, on a new handle | 4.0; 2.0; 2,878; 511 | 2.1; 1.6; 3,945; 369 |
 
+## Through each interface
+
+These are of 500 keys, [on the tables and in the manner of the reads](ids-in-hindsight.md#through-each-interface), at a load of 57 to 115. SQL is Python's `lake.sql` on a kept handle, and the merge is by `SET *`. Java has neither statement.
+
+| ms; processor ms; requests; MB | 20,000 rows | Beside the stream | 8 million rows | Beside the stream |
+|---|---|---|---|---|
+| `INSERT`, by SQL | 346; 37; 36; 0.78 | 588; 43; 66; 0.29 | 471; 27; 37; 0.11 | 656; 78; 87; 2.38 |
+| `INSERT`, by the command | 564; 125; 62; 0.99 | 738; 150; 126; 2.74 | 1494; 214; 558; 2.72 | 1375; 334; 671; 7.27 |
+| `MERGE`, by SQL | 269; 72; 30; 0.99 | 859; 170; 105; 2.45 | 554; 123; 611; 2.53 | 684; 176; 688; 3.36 |
+| `MERGE`, by the command | 545; 162; 95; 1.41 | 1250; 248; 195; 2.92 | 1448; 260; 624; 3.09 | 1969; 323; 636; 7.31 |
+
+The command is always a first call, so its `INSERT` makes a request for each key. On a kept handle the tags spare it those.
+
 ## The index
 
 A lookup placed a key by a straight line, to within about a thousand entries. That saves a round for one key, but for 1,000 the windows and the gaps between them came to half of the index.

@@ -12,4 +12,4 @@ If a compaction had dropped the old row meanwhile, `count()` was also one too lo
 
 **Cost.** The process that commits reads the ids of the compacted files that it touches, as an overwrite does, and any unresolved keys. For an engine behind the catalog that is a second read of those ids. It was not timed.
 
-**Left.** The key that a share gives beside an id is taken on trust. Checking it would have the committing process read the key's columns too.
+**Open.** The key that a share gives beside an id is taken on trust. Checking it would have the committing process read the key's columns too.
