@@ -125,10 +125,14 @@ impl TableView {
     /// The files that may hold a row that meets `filter`, oldest first.
     pub async fn files(&self, filter: &Filter) -> Result<Vec<LiveFile>> {
         let mut files = self.view.files(filter).await?;
-        files.retain(|live| !self.overlay.removed.contains(live.id));
+        if !self.overlay.removed.is_empty() {
+            files.retain(|live| !self.overlay.removed.contains(live.id));
+        }
         let own = self.overlay.added.iter().filter(|live| filter.may_match(&live.file.bounds));
         files.extend(own.cloned());
-        files.retain(|live| self.positions.get(&live.id).is_none_or(|rows| !rows.is_empty()));
+        if !self.positions.is_empty() {
+            files.retain(|live| self.positions.get(&live.id).is_none_or(|rows| !rows.is_empty()));
+        }
         Ok(files)
     }
 

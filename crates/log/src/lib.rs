@@ -20,12 +20,13 @@ mod open;
 mod places;
 mod read;
 mod remote;
+mod report;
 mod segment;
 
 pub use carried::Carried;
 pub use follow::{Follower, Poller, purged_under_follower};
 pub use guard::{Look, Loss, Needed, long_away};
-pub use ledgerline_manifest::PieceSource;
+pub use ledgerline_manifest::{PieceSource, repack};
 pub use log::{Base, Log};
 pub use logs::Logs;
 pub use places::{Output, Place, Standing};
@@ -33,4 +34,5 @@ pub use read::{
     Cut, Description, Floors, Head, Limit, Lookup, Need, Observed, Patience, Reach, Replay, Run,
     Target, View, check_name, trimmed,
 };
-pub use remote::{Remote, Report};
+pub use remote::Remote;
+pub use report::{Report, Section};

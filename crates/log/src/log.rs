@@ -216,7 +216,7 @@ impl Log {
     pub(crate) fn keep_abridged(&self, head: &Head) {
         self.hear_of(head);
         let tail = Tail::new(head.state.table.mark.version);
-        *self.skimmed.lock() = Some(Arc::new(Head { tail, ..head.clone() }));
+        *self.skimmed.lock() = Some(Arc::new(Head { tail, packed: None, ..head.clone() }));
     }
 
     /// A head that was the newest no more than `age` ago.

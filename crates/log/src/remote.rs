@@ -6,17 +6,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::BoxFuture;
-use ledgerline_format::{
-    Checkpoint, Commit, Content, Floor, LogId, Mark, Result, State, TableId, Tail, Verdict, codec,
-};
+use ledgerline_format::{Checkpoint, Commit, LogId, Mark, Result, State, TableId, Verdict};
 use ledgerline_manifest::PieceSource;
-use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::read::noted;
-use crate::{Description, Floors, Head, Limit, Log, Logs, Lookup, Need, Target};
+use crate::{Description, Head, Limit, Log, Logs, Lookup, Need, Report, Target};
 
 /// A process that has read a whole head from the bucket this lately is following that log.
 const FOLLOWING: Duration = Duration::from_secs(30);
@@ -47,14 +42,14 @@ pub trait Remote: PieceSource {
         target: Option<Target>,
     ) -> BoxFuture<'_, Result<Option<Report>>>;
 
-    /// The [summary](Log::summary_between) that has the last commit within `limit`. The caller has
+    /// The [old head](Log::report_between) that has the last commit within `limit`. The caller has
     /// seen a `later` checkpoint.
     fn past(
         &self,
         table: TableId,
         limit: Limit,
         later: Checkpoint,
-    ) -> BoxFuture<'_, Result<Option<Bytes>>>;
+    ) -> BoxFuture<'_, Result<Option<Report>>>;
 
     /// Some of the commits just after this one, or none if a short wait brings none. They may enclose
     /// their files, and one that changes no row may lack its lists.
@@ -70,57 +65,6 @@ pub trait Remote: PieceSource {
 
     /// An [excerpt](State::excerpt) of the lake's head.
     fn excerpt<'a>(&'a self, lookup: &'a Lookup) -> BoxFuture<'a, Result<Option<State>>>;
-}
-
-/// A confirmed head on its way to another process.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Report {
-    head: Encoded,
-    floors: u64,
-    last_floor: Option<Floor>,
-    verdicts: Vec<Verdict>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Encoded {
-    Summary(Content),
-    Outline(Content),
-}
-
-/// A head's abridged state, for a reader who needs none of its commits or files.
-#[derive(Serialize, Deserialize)]
-#[serde(transparent)]
-struct Outline(State);
-
-codec::kinds!(b'o' => Outline);
-
-impl Report {
-    /// Of `head`, whose [summary](Log::summary_of) this is, and whose parts have got these verdicts.
-    pub fn of_summary(head: &Head, summary: Bytes, verdicts: Vec<Verdict>) -> Self {
-        Self::new(head, Encoded::Summary(Content(summary)), verdicts)
-    }
-
-    /// The same with only its [outline](Self::outline).
-    pub fn of_outline(head: &Head, outline: Bytes, verdicts: Vec<Verdict>) -> Self {
-        Self::new(head, Encoded::Outline(Content(outline)), verdicts)
-    }
-
-    /// A head's state without its commits or files, encoded.
-    pub fn outline(head: &Head) -> Bytes {
-        codec::encode(&Outline(head.state.abridged()))
-    }
-
-    fn new(Head { floors, .. }: &Head, head: Encoded, verdicts: Vec<Verdict>) -> Self {
-        Self { head, floors: floors.count, last_floor: floors.last, verdicts }
-    }
-}
-
-/// A head that is good only for views and descriptions.
-pub(crate) struct Skimmed {
-    pub head: Arc<Head>,
-    /// Whether it has had every verdict from before the call applied.
-    pub is_settled: bool,
 }
 
 impl Logs {
@@ -140,15 +84,15 @@ impl Logs {
     }
 
     /// A table's head, with everything written before this call. It may lack the commits that
-    /// `target` does not need.
-    pub(crate) async fn skim(&self, log: &Log, target: Option<Target>) -> Result<Skimmed> {
+    /// `target` does not need, and is good only for views and descriptions.
+    pub(crate) async fn skim(&self, log: &Log, target: Option<Target>) -> Result<Arc<Head>> {
         if let (Some(remote), LogId::Table(table)) = (self.remote(), log.id)
             && let Some(report) = log.ask_remote(remote.report(table, target)).await?
-            && let Some(head) = log.take_in(report)
+            && let Some(head) = log.take_in(&report)
         {
-            return Ok(Skimmed { head, is_settled: true });
+            return Ok(head);
         }
-        Ok(Skimmed { head: log.head(Need::Summary).await?, is_settled: false })
+        log.head(Need::Summary).await
     }
 
     /// An earlier head that is just past `limit`, if `head` is too late and another process has one.
@@ -163,17 +107,14 @@ impl Logs {
         let (Some(remote), Some(later), LogId::Table(table)) = (remote, later, log.id) else {
             return Ok(None);
         };
-        let summary = log.ask_remote(remote.past(table, limit, later)).await?;
-        let older = summary.and_then(|it| log.head_of(codec::decode(&it).ok()?));
+        let report = log.ask_remote(remote.past(table, limit, later)).await?;
+        let older = report.and_then(|report| Some(log.reported(&report)?.0));
         Ok(older.filter(|it| it.is_recent(limit) && !limit.includes(it.state.table.mark)))
     }
 
-    /// The head with the verdicts that its parts had before it was asked for.
-    pub(crate) async fn settle(&self, log: &Log, skimmed: Skimmed) -> Result<Arc<Head>> {
-        match skimmed {
-            Skimmed { head, is_settled: true } => Ok(head),
-            Skimmed { head, .. } => self.with_latest_verdicts(log, head).await,
-        }
+    /// A [skimmed](Self::skim) head with the verdicts that its parts had before it was asked for.
+    pub(crate) async fn settle(&self, log: &Log, head: Arc<Head>) -> Result<Arc<Head>> {
+        if head.is_reported { Ok(head) } else { self.with_latest_verdicts(log, head).await }
     }
 
     /// As [`Self::settled`], but the head is good only for the table's version and definition.
@@ -216,19 +157,13 @@ impl Log {
         Ok(timeout(FOLLOWER_PATIENCE, asked).await.ok().and_then(Result::ok).flatten())
     }
 
-    fn take_in(&self, report: Report) -> Option<Arc<Head>> {
-        let head = match report.head {
-            Encoded::Summary(summary) => self.head_of(codec::decode(&summary.0).ok()?)?,
-            Encoded::Outline(outline) => {
-                let Outline(state) = codec::decode(&outline.0).ok()?;
-                let tail = Tail::new(state.table.mark.version);
-                Head { state, tail, is_abridged: true, ..Head::default() }
-            }
-        };
-        let floors = Floors { count: report.floors, last: report.last_floor, ..Floors::default() };
-        let head = Head { floors, ..head };
-        // Before the verdicts, since a replay of the log up to this head would not show them.
-        self.keep_abridged(&head);
-        Some(noted(self, Arc::new(head), &report.verdicts))
+    fn take_in(&self, report: &Report) -> Option<Arc<Head>> {
+        let (head, noted) = self.reported(report)?;
+        self.hear_of(&head);
+        // A replay of the log up to this head would not show the later commits.
+        let mut seen = head.clone();
+        seen.state.table.mark = noted;
+        self.keep_abridged(&seen);
+        Some(Arc::new(head))
     }
 }

@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use ledgerline_format::codec;
+use bytes::Bytes;
+use ledgerline_format::codec::{self, DecodeError, Framed};
 use ledgerline_format::{
-    Bounds, DataFile, DeferredBounds, FileId, FileName, LiveFile, Location, Place, Seal, Time,
-    Totals, Within,
+    Bounds, Content, DataFile, DeferredBounds, FileId, FileName, LiveFile, Location, Place, Seal,
+    Time, Totals, Within,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::columns::{BoundsColumns, Codes, Numbers, Strings};
+use crate::packing::{Pack, packed};
 
 const OWN: u8 = 0;
 const FOREIGN: u8 = 1;
@@ -44,8 +46,8 @@ pub struct Block {
     adopted: Strings,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     places: Option<Box<Places>>,
-    pub bounds: BoundsColumns,
-    /// Takes the place of `bounds`, after [`Self::defer_bounds`].
+    pub bounds: Arc<BoundsColumns>,
+    /// Present after [`Self::defer_bounds`].
     #[serde(skip)]
     deferred: Option<Arc<DeferredBounds>>,
 }
@@ -90,7 +92,42 @@ impl Places {
     }
 }
 
-codec::kinds!(b'B' => Block);
+codec::kinds!(b'B' => Block, b'1' => Repacked);
+
+packed!(Places { objects, positions, offsets, checksums, pack_stamps, pack_origins, pack_numbers });
+packed!(Block {
+    ids, first_rows, bytes, rows, revisions, locations, stamps, numbers, names, stores_ids,
+    lowest_ids, highest_ids, amends, sealed, checksums, parts, adopted, places, bounds; deferred
+});
+
+/// A block as a relay sends it.
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+struct Repacked(Content);
+
+/// A block from a frame of either kind.
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct AnyBlock(pub Block);
+
+impl Framed for AnyBlock {
+    const KIND: u8 = Block::KIND;
+
+    fn from_object(frame: &[u8]) -> Result<Self, DecodeError> {
+        let malformed = || DecodeError::Malformed("its columns are cut short".to_owned());
+        let block = match codec::decode(frame) {
+            Ok(Repacked(Content(mut packed))) => Block::unpack(&mut packed).ok_or_else(malformed),
+            Err(_) => codec::decode(frame),
+        };
+        block.map(Self)
+    }
+}
+
+/// A frame of a piece that reads the same as this one, and for a block far faster.
+pub fn repack(frame: Bytes) -> Bytes {
+    let repacked = |block: Block| codec::encode(&Repacked(Content(block.to_packed())));
+    codec::decode(&frame).map_or(frame, repacked)
+}
 
 impl Block {
     pub fn ids(&self) -> &[FileId] {
@@ -103,7 +140,7 @@ impl Block {
 
     /// For a block of which nothing more is wanted than most of its files. They then share its bounds.
     pub fn defer_bounds(&mut self) {
-        let columns = std::mem::take(&mut self.bounds);
+        let columns = self.bounds.clone();
         self.deferred = Some(DeferredBounds::new(self.ids().len(), move |row| columns.get(row)));
     }
 
@@ -168,7 +205,7 @@ impl Block {
         self.bytes.set(row, file.bytes);
         self.rows.set(row, file.rows);
         self.revisions.set(row, file.revision.into());
-        self.bounds.set(row, &file.bounds);
+        Arc::make_mut(&mut self.bounds).set(row, &file.bounds);
         if let Some((lowest, highest)) = file.stored_ids {
             self.stores_ids.set(row, 1);
             self.lowest_ids.set(row, lowest);

@@ -3,9 +3,14 @@
 //! Any row of a column can be read alone. A column may stop short of the last row, so one that is
 //! never used costs nothing, and no length in a stored column has to be trusted.
 
+use std::ops::Range;
+use std::sync::OnceLock;
+
 use bytes::Bytes;
-use ledgerline_format::{Bounds, ColumnBounds, ColumnId, Value};
+use ledgerline_format::{Bounds, ColumnBounds, ColumnId, Value, codec};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::packing::{Pack, pack_bytes, pack_numbers, packed, unpack_bytes, unpack_numbers};
 
 /// Integers, each stored as its difference from the one before.
 #[derive(Clone, Debug, Default)]
@@ -20,10 +25,31 @@ impl Numbers {
         self.0.get(row).copied()
     }
 
+    /// In a column of ends: from where the row before ends to where this one does.
+    pub fn span(&self, row: usize) -> Option<Range<usize>> {
+        let start = row.checked_sub(1).map_or(Some(0), |before| self.get(before))?;
+        let span = usize::try_from(start).ok()?..usize::try_from(self.get(row)?).ok()?;
+        (span.start <= span.end).then_some(span)
+    }
+
+    pub fn push(&mut self, number: u64) {
+        self.0.push(number);
+    }
+
     /// Sets a later row than any so far. The rows skipped repeat the last value, or 0.
     pub fn set(&mut self, row: usize, number: u64) {
         self.0.resize(row, self.0.last().copied().unwrap_or(0));
         self.0.push(number);
+    }
+}
+
+impl Pack for Numbers {
+    fn pack(&self, out: &mut Vec<u8>) {
+        pack_numbers(&self.0, out);
+    }
+
+    fn unpack(input: &mut Bytes) -> Option<Self> {
+        unpack_numbers(input).map(Self)
     }
 }
 
@@ -60,13 +86,23 @@ impl Strings {
     }
 
     pub fn get(&self, row: usize) -> Option<&[u8]> {
-        let start = row.checked_sub(1).map_or(Some(0), |before| self.ends.get(before))?;
-        self.heap.get(usize::try_from(start).ok()?..usize::try_from(self.ends.get(row)?).ok()?)
+        self.heap.get(self.ends.span(row)?)
     }
 
     pub fn set(&mut self, row: usize, string: &[u8]) {
         self.heap.extend_from_slice(string);
         self.ends.set(row, self.heap.len() as u64);
+    }
+}
+
+impl Pack for Strings {
+    fn pack(&self, out: &mut Vec<u8>) {
+        self.ends.pack(out);
+        pack_bytes(&self.heap, out);
+    }
+
+    fn unpack(input: &mut Bytes) -> Option<Self> {
+        Some(Self { ends: Numbers::unpack(input)?, heap: unpack_bytes(input)?.to_vec() })
     }
 }
 
@@ -86,6 +122,16 @@ impl Codes {
     }
 }
 
+impl Pack for Codes {
+    fn pack(&self, out: &mut Vec<u8>) {
+        pack_numbers(&Vec::from_iter(self.0.iter().copied().map(u64::from)), out);
+    }
+
+    fn unpack(input: &mut Bytes) -> Option<Self> {
+        Some(Self(unpack_numbers(input)?.iter().map(|code| *code as u8).collect()))
+    }
+}
+
 /// Optional values of any kind.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Values {
@@ -93,6 +139,8 @@ struct Values {
     numbers: Numbers,
     strings: Strings,
 }
+
+packed!(Values { kinds, numbers, strings });
 
 impl Values {
     const INT: u8 = 1;
@@ -133,6 +181,8 @@ struct BoundsColumn {
     null_counts: Option<Numbers>,
 }
 
+packed!(BoundsColumn { column, flags, min, max, null_counts });
+
 impl BoundsColumn {
     const KNOWN: u8 = 1;
     const NULLS: u8 = 2;
@@ -166,33 +216,73 @@ impl BoundsColumn {
 }
 
 /// A [`Bounds`] for each row.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
+pub struct BoundsColumns {
+    columns: OnceLock<Vec<BoundsColumn>>,
+    /// The frame that they came in from a relay. Most plans never look at it.
+    packed: Option<Bytes>,
+}
+
+/// Bounds repeat themselves, so their frame is compressed too.
+#[derive(Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct BoundsColumns(Vec<BoundsColumn>);
+struct PackedBounds(Bytes);
+
+codec::kinds!(b'2' => PackedBounds);
 
 impl BoundsColumns {
+    /// Bounds that cannot be read are unknown.
+    fn columns(&self) -> &[BoundsColumn] {
+        let unpack = |frame: &Bytes| Vec::unpack(&mut codec::decode::<PackedBounds>(frame).ok()?.0);
+        self.columns.get_or_init(|| self.packed.as_ref().and_then(unpack).unwrap_or_default())
+    }
+
     pub fn get(&self, row: usize) -> Vec<ColumnBounds> {
-        let mut bounds = Vec::with_capacity(self.0.len());
-        bounds.extend(self.0.iter().filter_map(|column| column.get(row)));
+        let mut bounds = Vec::with_capacity(self.columns().len());
+        bounds.extend(self.columns().iter().filter_map(|column| column.get(row)));
         bounds
     }
 
     /// The bounds of one column only.
     pub fn of(&self, row: usize, column: ColumnId) -> Option<ColumnBounds> {
-        self.0.iter().find(|stored| stored.column == column)?.get(row)
+        self.columns().iter().find(|stored| stored.column == column)?.get(row)
     }
 
     pub fn set(&mut self, row: usize, bounds: &Bounds) {
+        self.columns();
+        let Some(columns) = self.columns.get_mut() else { return };
         for bounds @ ColumnBounds { column, .. } in &bounds.0 {
-            let place = self.0.iter().position(|stored| stored.column == *column);
+            let place = columns.iter().position(|stored| stored.column == *column);
             let place = place.unwrap_or_else(|| {
-                self.0.push(BoundsColumn { column: *column, ..BoundsColumn::default() });
-                self.0.len() - 1
+                columns.push(BoundsColumn { column: *column, ..BoundsColumn::default() });
+                columns.len() - 1
             });
             // Of a column given twice, `Bounds::get` sees the first.
-            if self.0[place].flags.get(row) == 0 {
-                self.0[place].set(row, bounds);
+            if columns[place].flags.get(row) == 0 {
+                columns[place].set(row, bounds);
             }
         }
+    }
+}
+
+impl Pack for BoundsColumns {
+    fn pack(&self, out: &mut Vec<u8>) {
+        pack_bytes(&codec::encode(&PackedBounds(self.columns().to_vec().to_packed())), out);
+    }
+
+    fn unpack(input: &mut Bytes) -> Option<Self> {
+        Some(Self { columns: OnceLock::new(), packed: Some(unpack_bytes(input)?) })
+    }
+}
+
+impl Serialize for BoundsColumns {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.columns().serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for BoundsColumns {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self { columns: Vec::deserialize(deserializer)?.into(), packed: None })
     }
 }

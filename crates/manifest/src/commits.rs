@@ -3,12 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use ledgerline_format::note::Author;
-use ledgerline_format::{Change, ClientId, Commit, Mark, Operation, RequestId, TableId, Time};
+use ledgerline_format::{
+    Change, ClientId, Commit, Mark, Operation, RequestId, TableId, Time, Version, codec,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::block::Block;
 use crate::columns::Numbers;
+use crate::packing::{Pack, pack_bytes, packed, unpack_bytes};
 
 /// Commits, with a row for each.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -23,7 +27,7 @@ pub struct CommitColumns {
     first_rows: Numbers,
     /// Where in `files` each commit's own end.
     ends: Numbers,
-    files: Block,
+    pub(crate) files: Block,
     /// By ascending row, for the commits that do more than append to one table.
     rest: Vec<Rest>,
     /// The distinct authors.
@@ -42,44 +46,50 @@ struct Rest {
     change: Arc<Change>,
 }
 
+// Only appends are packed.
+packed!(CommitColumns {
+    versions, times, lakes, stamps, clients, sequences, first_files, first_rows, ends, files,
+    authors, by; rest
+});
+
+impl Pack for Author {
+    fn pack(&self, out: &mut Vec<u8>) {
+        pack_bytes(&codec::to_body(self), out);
+    }
+
+    fn unpack(input: &mut Bytes) -> Option<Self> {
+        codec::from_body(&unpack_bytes(input)?).ok()
+    }
+}
+
 impl CommitColumns {
     /// Its commits in order, unless the columns do not fit together.
     pub fn into_commits(mut self) -> Option<Vec<Commit>> {
         self.files.defer_bounds();
         let mut rest = std::mem::take(&mut self.rest).into_iter().peekable();
-        let (mut commits, mut start) = (Vec::with_capacity(self.ends.as_slice().len()), 0);
-        for (row, end) in self.ends.as_slice().iter().enumerate() {
-            let end = usize::try_from(*end).ok().filter(|end| *end >= start)?;
-            // A change takes over a kilobyte, so it is filled in where it will stay.
-            let (tables, mut shared) = match rest.peek().is_some_and(|rest| rest.row == row) {
-                true => rest.next().map(|it| (it.tables, it.change))?,
-                false => Default::default(),
-            };
-            let change = Arc::get_mut(&mut shared)?;
-            let author = self.by.get(row).and_then(|at| self.authors.get(at as usize));
-            change.by = author.cloned().flatten();
-            change.add.reserve_exact((end - start).min(self.files.ids().len()));
-            for file in std::mem::replace(&mut start, end)..end {
-                change.add.push(self.files.file(file)?.file);
-            }
-            commits.push(self.commit(row, tables, shared)?);
-        }
-        Some(commits)
+        let commit = |row| match rest.next_if(|rest| rest.row == row) {
+            Some(rest) => self.commit(row, rest.tables, rest.change),
+            None => self.commit(row, Arc::default(), Arc::default()),
+        };
+        (0..self.ends.as_slice().len()).map(commit).collect()
     }
 
-    fn commit(&self, row: usize, tables: Arc<[TableId]>, change: Arc<Change>) -> Option<Commit> {
-        let time = |column: &Numbers| Some(Time(column.get(row)?.cast_signed()));
+    /// A change takes over a kilobyte, so it is given its author and files where it will stay.
+    pub(crate) fn commit(
+        &self,
+        row: usize,
+        tables: Arc<[TableId]>,
+        mut change: Arc<Change>,
+    ) -> Option<Commit> {
+        let (files, Change { by, add, .. }) = (self.ends.span(row)?, Arc::get_mut(&mut change)?);
+        *by = self.by.get(row).and_then(|at| self.authors.get(at as usize)).cloned().flatten();
+        add.reserve_exact(files.len().min(self.files.ids().len()));
+        for file in files {
+            add.push(self.files.file(file)?.file);
+        }
         Some(Commit {
-            mark: Mark {
-                version: self.versions.get(row)?,
-                time: time(&self.times)?,
-                lake: self.lakes.get(row)?,
-            },
-            request: RequestId {
-                stamp: time(&self.stamps)?,
-                client: ClientId(self.clients.get(row)?),
-                sequence: self.sequences.get(row)?,
-            },
+            mark: self.mark(row)?,
+            request: self.request(row)?,
             tables,
             change,
             first_file: self.first_files.get(row)?,
@@ -87,10 +97,33 @@ impl CommitColumns {
         })
     }
 
-    /// `places` has each author's place in `authors`.
-    fn push<'a>(&mut self, commit: &'a Commit, places: &mut BTreeMap<&'a Option<Author>, u64>) {
-        let (row, Commit { mark, request, tables, change, .. }) =
-            (self.ends.as_slice().len(), commit);
+    pub(crate) fn mark(&self, row: usize) -> Option<Mark> {
+        let time = Time(self.times.get(row)?.cast_signed());
+        Some(Mark { version: self.versions.get(row)?, time, lake: self.lakes.get(row)? })
+    }
+
+    pub(crate) fn request(&self, row: usize) -> Option<RequestId> {
+        let (stamp, client) = (self.stamps.get(row)?.cast_signed(), self.clients.get(row)?);
+        let sequence = self.sequences.get(row)?;
+        Some(RequestId { stamp: Time(stamp), client: ClientId(client), sequence })
+    }
+
+    pub(crate) fn row_of(&self, version: Version) -> Option<usize> {
+        self.versions.as_slice().binary_search(&version).ok()
+    }
+
+    /// How many files the commits before this row add.
+    pub(crate) fn files_before(&self, row: usize) -> usize {
+        row.checked_sub(1).and_then(|last| self.ends.get(last)).unwrap_or(0) as usize
+    }
+
+    /// Leaves out all but the files of its change. `places` has each author's place in `authors`.
+    pub(crate) fn push<'a>(
+        &mut self,
+        commit: &'a Commit,
+        places: &mut BTreeMap<&'a Option<Author>, u64>,
+    ) {
+        let (row, Commit { mark, request, change, .. }) = (self.ends.as_slice().len(), commit);
         let author = places.entry(&change.by).or_insert_with(|| {
             self.authors.push(change.by.clone());
             self.authors.len() as u64 - 1
@@ -106,14 +139,10 @@ impl CommitColumns {
         self.first_rows.set(row, commit.first_row);
         commit.added().for_each(|live| self.files.push(&live));
         self.ends.set(row, self.files.ids().len() as u64);
-        if !tables.is_empty() || !only_appends(change) {
-            let change = Change { add: Default::default(), by: None, ..Change::clone(change) };
-            self.rest.push(Rest { row, tables: tables.clone(), change: change.into() });
-        }
     }
 }
 
-fn only_appends(change: &Change) -> bool {
+pub(crate) fn only_appends(change: &Change) -> bool {
     change.operation == Operation::Append
         && change.is_blind()
         && change.taken.is_empty()
@@ -125,7 +154,13 @@ fn only_appends(change: &Change) -> bool {
 impl<'a> FromIterator<&'a Commit> for CommitColumns {
     fn from_iter<I: IntoIterator<Item = &'a Commit>>(commits: I) -> Self {
         let (mut columns, mut places) = (Self::default(), BTreeMap::new());
-        commits.into_iter().for_each(|commit| columns.push(commit, &mut places));
+        for (row, commit @ Commit { tables, change, .. }) in commits.into_iter().enumerate() {
+            columns.push(commit, &mut places);
+            if !tables.is_empty() || !only_appends(change) {
+                let change = Change { add: Default::default(), by: None, ..Change::clone(change) };
+                columns.rest.push(Rest { row, tables: tables.clone(), change: change.into() });
+            }
+        }
         columns
     }
 }

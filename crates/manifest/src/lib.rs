@@ -15,12 +15,15 @@ mod commits;
 mod count;
 mod dense;
 mod extend;
+mod find;
 mod gaps;
 mod layers;
+mod packing;
 mod parts;
 mod pieces;
 mod plan;
 mod ranges;
+mod recent;
 mod run;
 mod sets;
 mod tail;
@@ -30,25 +33,23 @@ mod wanted;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
-use futures::try_join;
-use itertools::Itertools;
 use ledgerline_bucket::Objects;
 use ledgerline_format::{
     Among, Commit, Filter, IdSet, LiveFile, Manifest, Result, RowId, SCRUB_AGE, SetEdit, TableId,
     Time, Unresolved, Version,
 };
 
-use crate::block::Block;
 use crate::pieces::{Pieces, Shared};
 use crate::ranges::Ranges;
 use crate::tail::FileEdit;
 use crate::unresolved::Backlog;
 use crate::wanted::Wanted;
 
+pub use block::repack;
 pub use commits::CommitColumns;
 pub use ledgerline_format::Totals;
 pub use pieces::PieceSource;
+pub use recent::Commits;
 pub use sets::{
     attach_edit, attach_file, attach_ids, attach_keys, attach_more, detach_large_sets, fetch,
     holds_large_sets, inline_set_bytes,
@@ -139,7 +140,19 @@ impl Manifests {
         tail: &[Commit],
         filter: &Filter,
     ) -> Result<Vec<LiveFile>> {
-        self.find(table, base, tail, Wanted::matching(filter)).await
+        self.pieces(table).find(base, tail, &[], &Wanted::matching(filter)).await
+    }
+
+    /// The same, without building the commits that only append.
+    pub async fn files_after(
+        &self,
+        table: TableId,
+        base: &Manifest,
+        tail: &Commits,
+        filter: &Filter,
+    ) -> Result<Vec<LiveFile>> {
+        let (appended, wanted) = (Vec::from_iter(tail.appended()), Wanted::matching(filter));
+        self.pieces(table).find(base, tail.eventful(), &appended, &wanted).await
     }
 
     /// The live files shorter than `below_bytes`, by ascending id.
@@ -150,7 +163,7 @@ impl Manifests {
         tail: &[Commit],
         below_bytes: u64,
     ) -> Result<Vec<LiveFile>> {
-        self.find(table, base, tail, Wanted::Shorter(below_bytes)).await
+        self.pieces(table).find(base, tail, &[], &Wanted::Shorter(below_bytes)).await
     }
 
     /// Those of the files with these ids that are live, by ascending id.
@@ -161,7 +174,7 @@ impl Manifests {
         tail: &[Commit],
         ids: &IdSet,
     ) -> Result<Vec<LiveFile>> {
-        self.find(table, base, tail, Wanted::numbered(ids)).await
+        self.pieces(table).find(base, tail, &[], &Wanted::numbered(ids)).await
     }
 
     /// The ids of the live files.
@@ -276,37 +289,6 @@ impl Manifests {
     /// How much the cache holds.
     pub fn cached_bytes(&self) -> usize {
         self.0.cached_bytes()
-    }
-
-    async fn find(
-        &self,
-        table: TableId,
-        base: &Manifest,
-        tail: &[Commit],
-        wanted: Wanted<'_>,
-    ) -> Result<Vec<LiveFile>> {
-        let pieces = self.pieces(table);
-        let FileEdit { touched, mut added } = FileEdit::new(tail, &wanted);
-        let runs = base.runs.iter().filter(|run| wanted.may_be_among(&run.summary));
-        let listed =
-            try_join_all(runs.map(|run| pieces.search_by_block(run, &wanted, Block::file)));
-        let (listed, removed) = try_join!(listed, pieces.removed_from(base, &wanted))?;
-
-        let most = listed.iter().flatten().map(Vec::len).sum::<usize>() + base.loose.len();
-        let (mut files, gone) = (Vec::with_capacity(most + added.len()), removed | &touched);
-        for mut block in listed.into_iter().flatten() {
-            let ids = block.iter().map(|live| live.id).minmax().into_option();
-            if ids.is_some_and(|(lowest, highest)| gone.range_cardinality(lowest..=highest) > 0) {
-                block.retain(|live| !gone.contains(live.id));
-            }
-            files.append(&mut block);
-        }
-        let is_wanted =
-            |live: &&LiveFile| wanted.is(live.id, &live.file) && !touched.contains(live.id);
-        files.extend(base.loose.iter().filter(is_wanted).cloned());
-        files.append(&mut added);
-        files.sort_unstable_by_key(|live| live.id);
-        Ok(files)
     }
 
     fn pieces(&self, table: TableId) -> Pieces<'_> {

@@ -37,13 +37,16 @@ pub type Span = Range<u64>;
 
 /// Another way to the files among a table's checkpoints, which never change.
 pub trait PieceSource: std::fmt::Debug + Send + Sync + 'static {
-    /// A file or a range of it, unless the caller must read the bucket.
-    fn get(
+    /// A whole file, unless the caller must read the bucket.
+    fn get(&self, table: TableId, name: FileName) -> BoxFuture<'_, Option<Bytes>>;
+
+    /// The same for the frames of a piece between these offsets. Any may be [repacked](crate::repack).
+    fn frames(
         &self,
         table: TableId,
         name: FileName,
-        range: Option<Span>,
-    ) -> BoxFuture<'_, Option<Bytes>>;
+        offsets: Vec<u64>,
+    ) -> BoxFuture<'_, Option<Vec<Bytes>>>;
 }
 
 /// What all of a lake's tables share.
@@ -161,23 +164,20 @@ impl Pieces<'_> {
         let key = self.key(piece);
         let turn = async { Ok(self.shared.reads.acquire().await) };
         let _turn = self.shared.objects.in_time(turn).await?;
-        let bytes = self.get(piece, first.start..last.end).await?;
+        let offsets = [first.start].into_iter().chain(spans.iter().map(|span| span.end));
+        if let Some(source) = self.shared.source.get()
+            && let Some(frames) = source.frames(self.table, piece.name, offsets.collect()).await
+            && frames.len() == spans.len()
+        {
+            return Ok(frames);
+        }
+        let object = self.shared.objects.get(&key, Some(first.start..last.end), Hedging::Normal);
+        let bytes = object.await?.ok_or_else(|| Error::missing(&key))?.bytes;
         if bytes.len() as u64 != last.end - first.start {
             return Err(Error::corrupt(&key, "it was cut short"));
         }
         let within = |offset| (offset - first.start) as usize;
         Ok(spans.iter().map(|span| bytes.slice(within(span.start)..within(span.end))).collect())
-    }
-
-    async fn get(self, piece: &Piece, span: Span) -> Result<Bytes> {
-        if let Some(source) = self.shared.source.get()
-            && let Some(bytes) = source.get(self.table, piece.name, Some(span.clone())).await
-        {
-            return Ok(bytes);
-        }
-        let key = self.key(piece);
-        let object = self.shared.objects.get(&key, Some(span), Hedging::Normal).await?;
-        Ok(object.ok_or_else(|| Error::missing(&key))?.bytes)
     }
 
     fn recall(self, piece: &Piece, spans: &[Span]) -> Option<Vec<Bytes>> {

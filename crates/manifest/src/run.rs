@@ -11,15 +11,13 @@ use ledgerline_format::codec;
 use ledgerline_format::{Bounds, ColumnId, IdSet, LiveFile, Result, Run, Summary, Totals, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::block::Block;
+use crate::block::{AnyBlock, Block};
 use crate::columns::{BoundsColumns, Numbers};
 use crate::pieces::{PieceBuilder, Pieces, Span};
 use crate::wanted::Wanted;
 
 /// A run's summary is in every root, so it covers no more columns than this.
 const ROOT_COLUMNS: usize = 32;
-/// Fewer of a block's files than this take less memory with bounds of their own.
-const DEFER_FROM_ONE_IN: usize = 4;
 
 /// The last frame of a run of several blocks.
 #[derive(Serialize, Deserialize)]
@@ -52,12 +50,15 @@ impl Order {
         self.bounds.set(row, &summary.bounds);
     }
 
-    fn spans(&self, wanted: Option<&Wanted>) -> Option<Vec<Span>> {
+    /// The blocks that may list a wanted file which is not `gone`.
+    fn spans(&self, wanted: Option<&Wanted>, gone: &IdSet) -> Option<Vec<Span>> {
         let mut spans = Vec::new();
         for (row, start) in self.starts.as_slice().iter().enumerate() {
             let ids = self.lowest_ids.get(row)?..=self.highest_ids.get(row)?;
             let shortest = self.shortest.get(row)?;
-            if wanted.is_none_or(|wanted| wanted.may_be_at(&ids, shortest, &self.bounds, row)) {
+            if wanted.is_none_or(|wanted| wanted.may_be_at(&ids, shortest, &self.bounds, row))
+                && gone.range_cardinality(ids.clone()) <= ids.end().saturating_sub(*ids.start())
+            {
                 spans.push(*start..self.ends.get(row)?);
             }
         }
@@ -66,13 +67,13 @@ impl Order {
 }
 
 impl Index {
-    fn cheapest(&self, wanted: Option<&Wanted>) -> Option<Vec<Span>> {
-        let by_id = self.by_id.spans(wanted)?;
+    fn cheapest(&self, wanted: Option<&Wanted>, gone: &IdSet) -> Option<Vec<Span>> {
+        let by_id = self.by_id.spans(wanted, gone)?;
         let (Some(order), Some(_)) = (&self.by_partition, wanted) else { return Some(by_id) };
         let cost = |spans: &Vec<Span>| {
             spans.iter().map(|span| u128::from(span.end.saturating_sub(span.start))).sum::<u128>()
         };
-        [by_id, order.spans(wanted)?].into_iter().min_by_key(cost)
+        [by_id, order.spans(wanted, gone)?].into_iter().min_by_key(cost)
     }
 }
 
@@ -84,34 +85,26 @@ impl Pieces<'_> {
         wanted: &Wanted<'_>,
         extract: impl Fn(&Block, usize) -> Option<T> + Sync,
     ) -> Result<Vec<T>> {
-        Ok(self.search_by_block(run, wanted, extract).await?.into_iter().flatten().collect())
+        let each = |block: Block, rows: Vec<usize>| -> Option<Vec<T>> {
+            rows.into_iter().map(|row| extract(&block, row)).collect()
+        };
+        let found = self.search_by_block(run, wanted, &IdSet::new(), each).await?;
+        Ok(found.into_iter().flatten().collect())
     }
 
-    /// The same, with a list for each block.
+    /// What `extract` makes of each block and its wanted rows. It may pass over files that are `gone`.
     pub async fn search_by_block<T>(
         self,
         run: &Run,
         wanted: &Wanted<'_>,
-        extract: impl Fn(&Block, usize) -> Option<T> + Sync,
-    ) -> Result<Vec<Vec<T>>> {
-        let search = |mut block: Block| {
-            let (mut rows, malformed) = (Vec::new(), || self.malformed(&run.piece));
-            for (row, id) in block.ids().iter().enumerate() {
-                let bytes = block.totals(row).ok_or_else(malformed)?.bytes;
-                if wanted.may_be_at(&(*id..=*id), bytes, &block.bounds, row) {
-                    rows.push(row);
-                }
-            }
-            if rows.len() * DEFER_FROM_ONE_IN >= block.ids().len() {
-                block.defer_bounds();
-            }
-            let mut found = Vec::with_capacity(rows.len());
-            for row in rows {
-                found.push(extract(&block, row).ok_or_else(malformed)?);
-            }
-            Ok(found)
+        gone: &IdSet,
+        extract: impl Fn(Block, Vec<usize>) -> Option<T> + Sync,
+    ) -> Result<Vec<T>> {
+        let search = |AnyBlock(block)| {
+            let rows = wanted.rows_of(&block, block.ids().len());
+            rows.and_then(|rows| extract(block, rows)).ok_or_else(|| self.malformed(&run.piece))
         };
-        let spans = self.blocks_for(run, Some(wanted)).await?;
+        let spans = self.blocks_for(run, Some(wanted), gone).await?;
         self.read(&run.piece, &spans, &search).await
     }
 
@@ -121,8 +114,8 @@ impl Pieces<'_> {
         if ids.end().checked_sub(*ids.start()) == run.listed.checked_sub(1) {
             listed.insert_range(ids);
         } else {
-            let ids = |block: Block| Ok(block.ids().to_vec());
-            let spans = self.blocks_for(run, None).await?;
+            let ids = |AnyBlock(block)| Ok(block.ids().to_vec());
+            let spans = self.all_blocks(run).await?;
             listed.extend(self.read(&run.piece, &spans, &ids).await?.into_iter().flatten());
         }
         Ok(listed)
@@ -130,14 +123,18 @@ impl Pieces<'_> {
 
     /// All of a run's blocks, in order of id.
     pub async fn blocks(self, run: &Run) -> Result<Vec<Block>> {
-        self.read(&run.piece, &self.blocks_for(run, None).await?, &Ok).await
+        self.read(&run.piece, &self.all_blocks(run).await?, &|AnyBlock(block)| Ok(block)).await
     }
 
     /// Reads every frame of a run, and checks that each order lists as many files as it should.
     pub async fn check_run(self, run: &Run) -> Result<()> {
-        let mut orders = vec![Some(self.blocks_for(run, None).await?)];
+        let mut orders = vec![Some(self.all_blocks(run).await?)];
         let index = self.index::<Index>(&run.piece).await?;
-        orders.extend(index.and_then(|index| index.by_partition).map(|order| order.spans(None)));
+        orders.extend(
+            index
+                .and_then(|index| index.by_partition)
+                .map(|order| order.spans(None, &IdSet::new())),
+        );
         for spans in orders {
             let spans = spans.ok_or_else(|| self.malformed(&run.piece))?;
             let count = |block: Block| Ok(block.ids().len() as u64);
@@ -148,9 +145,18 @@ impl Pieces<'_> {
         Ok(())
     }
 
-    async fn blocks_for(self, run: &Run, wanted: Option<&Wanted<'_>>) -> Result<Vec<Span>> {
+    async fn all_blocks(self, run: &Run) -> Result<Vec<Span>> {
+        self.blocks_for(run, None, &IdSet::new()).await
+    }
+
+    async fn blocks_for(
+        self,
+        run: &Run,
+        wanted: Option<&Wanted<'_>>,
+        gone: &IdSet,
+    ) -> Result<Vec<Span>> {
         match self.index::<Index>(&run.piece).await? {
-            Some(index) => index.cheapest(wanted).ok_or_else(|| self.malformed(&run.piece)),
+            Some(index) => index.cheapest(wanted, gone).ok_or_else(|| self.malformed(&run.piece)),
             None => Ok(std::iter::once(0..run.piece.bytes).collect()),
         }
     }

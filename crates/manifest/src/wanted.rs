@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use ledgerline_format::{Bounds, ColumnId, DataFile, FileId, Filter, IdSet, Summary};
 
+use crate::block::Block;
 use crate::columns::BoundsColumns;
 
 /// A test that can be put to one file, or to the summary of many.
@@ -58,6 +59,21 @@ impl<'a> Wanted<'a> {
         let columns = if let Self::Matching(_, columns) = self { columns.as_slice() } else { &[] };
         let bounds = Bounds(columns.iter().filter_map(|column| bounds.of(row, *column)).collect());
         self.test(ids, shortest, &bounds)
+    }
+
+    /// The wanted ones of a block's first so many rows, unless it is malformed.
+    pub fn rows_of(&self, block: &Block, count: usize) -> Option<Vec<usize>> {
+        let ids = block.ids().get(..count)?;
+        if matches!(self, Self::Matching(filter, _) if **filter == Filter::ALL) {
+            return Some((0..count).collect());
+        }
+        let mut rows = Vec::new();
+        for (row, id) in ids.iter().enumerate() {
+            if self.may_be_at(&(*id..=*id), block.totals(row)?.bytes, &block.bounds, row) {
+                rows.push(row);
+            }
+        }
+        Some(rows)
     }
 
     fn test(&self, ids: &RangeInclusive<FileId>, shortest: u64, bounds: &Bounds) -> bool {

@@ -6,14 +6,19 @@ mod common;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
+use std::sync::Arc;
 
+use bytes::Bytes;
 use common::{History, Metered, PARTITION, TABLE, between};
+use futures::future::BoxFuture;
+use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::adoption::Adopted;
+use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Attached, Bounds, Change, ColumnBounds, Commit, DataFile, FileName, Filter, IdSet, LiveFile,
-    Location, Manifest, Place, Seal, Time, Totals, Value, Within,
+    Location, Manifest, Place, Seal, TableId, Time, Totals, Value, Within,
 };
-use ledgerline_manifest::{Manifests, Shape};
+use ledgerline_manifest::{Commits, Manifests, PieceSource, Shape, repack};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -206,8 +211,87 @@ async fn replay(steps: Vec<Step>) {
     }
 }
 
+/// Gives frames as a relay does.
+#[derive(Debug)]
+struct Repacking(Objects);
+
+impl PieceSource for Repacking {
+    fn get(&self, _: TableId, _: FileName) -> BoxFuture<'_, Option<Bytes>> {
+        Box::pin(async { None })
+    }
+
+    fn frames(
+        &self,
+        table: TableId,
+        name: FileName,
+        at: Vec<u64>,
+    ) -> BoxFuture<'_, Option<Vec<Bytes>>> {
+        Box::pin(async move {
+            let key = layout::file(table.into(), Area::Checkpoints, name);
+            let piece = self.0.get(&key, None, Hedging::Normal).await.unwrap().unwrap().bytes;
+            Some(
+                at.windows(2)
+                    .map(|at| repack(piece.slice(at[0] as usize..at[1] as usize)))
+                    .collect(),
+            )
+        })
+    }
+}
+
+/// The same through a relay, with each step that is `true` cut down to an append.
+async fn replay_repacked(steps: Vec<(Step, bool)>, batch: usize) {
+    let (_, objects) = Metered::new();
+    let manifests = || {
+        let manifests = Manifests::with_shape(objects.clone(), Shape::TINY);
+        manifests.read_through(Arc::new(Repacking(objects.clone())));
+        manifests
+    };
+    let (mut history, mut model) = (History::default(), Model::default());
+    let (mut base, mut tail) = (Manifest::default(), history.create());
+    for (step, is_append) in &steps {
+        if *is_append {
+            let mut commit = history.commit(step.add.clone().into()).remove(0);
+            commit.tables = step.kill.iter().take(2).copied().map(TableId).collect();
+            model.live.extend(commit.added().map(|live| (live.id, live)));
+            model.ever.extend(commit.added());
+            tail.push(commit);
+        } else {
+            tail.extend(model.take(step, &mut history));
+        }
+        if step.checkpoint && !is_append {
+            base = manifests().extend(TABLE, &base, &std::mem::take(&mut tail)).await.unwrap();
+        }
+        let batches = Vec::from_iter(tail.chunks(batch).map(Commits::batch));
+        let (packed, reader) = (Commits::from_batches(&batches).unwrap(), manifests());
+        model.compare(&reader, &base, &packed, step).await;
+        assert_eq!(format!("{:?}", &*packed), format!("{tail:?}"));
+        for count in [tail.len(), step.retire.len() % (tail.len() + 1)] {
+            let (early, last) = (&tail[..count], tail[..count].last().map(|it| it.mark));
+            let cut = packed.up_to(|mark| last.is_some_and(|last| mark.version <= last.version));
+            assert_eq!((cut.count(), cut.last_mark()), (count, last));
+            for (place, commit) in tail.iter().enumerate() {
+                let found = cut.at(commit.mark.version).map(|it| it.mark);
+                assert_eq!(found, (place < count).then_some(commit.mark));
+            }
+            for filter in [&step.filter, &Filter::ALL] {
+                let found = reader.files_after(TABLE, &base, &cut, filter).await;
+                assert_eq!(found, reader.files(TABLE, &base, early, filter).await);
+            }
+        }
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(96))]
+
+    #[test]
+    fn what_a_relay_has_repacked_reads_the_same(
+        steps in prop::collection::vec((step(), prop::bool::weighted(0.6)), 1..30),
+        batch in 1..6usize,
+    ) {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        runtime.block_on(replay_repacked(steps, batch));
+    }
 
     #[test]
     fn answers_match_a_plain_model(steps in prop::collection::vec(step(), 1..30)) {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -23,6 +24,8 @@ pub(crate) struct Link {
     connections: Semaphore,
     pub inward: Way,
     pub outward: Way,
+    /// How many calls the relay has answered, and with how many bytes.
+    pub replies: [AtomicU64; 2],
 }
 
 /// If it is limited, its bytes a second, and when it is next free.
@@ -31,8 +34,8 @@ pub(crate) struct Way(Mutex<Option<(f64, Instant)>>);
 
 impl Default for Link {
     fn default() -> Self {
-        let (inward, outward) = Default::default();
-        Self { connections: Semaphore::new(CONNECTIONS), inward, outward }
+        let (inward, outward, replies) = Default::default();
+        Self { connections: Semaphore::new(CONNECTIONS), inward, outward, replies }
     }
 }
 

@@ -60,6 +60,11 @@ impl Wires {
         self.link(address).limit(rate);
     }
 
+    /// How many calls a relay has answered since this was last asked, and with how many bytes.
+    pub fn take_replies(&self, address: &str) -> [u64; 2] {
+        self.link(address).replies.each_ref().map(|count| count.swap(0, Ordering::Relaxed))
+    }
+
     pub fn relay(&self, address: &str) -> Arc<Relay> {
         self.hosts.lock()[address].relay.clone()
     }
@@ -106,6 +111,8 @@ impl Wires {
         let link = self.link(&to.address);
         link.receive(bytes).await;
         let reply = serve.await;
+        link.replies[0].fetch_add(1, Ordering::Relaxed);
+        link.replies[1].fetch_add(reply.len() as u64, Ordering::Relaxed);
         link.outward.carry(reply.len()).await;
         reply
     }

@@ -68,7 +68,9 @@ impl Cut {
         if self.lake.is_abridged {
             // Verdicts from after the cut do no harm, since their commits are left out.
             let head = self.logs.skim(&log, Some(target)).await?;
-            return self.view_in(&log, self.logs.settle(&log, head).await?, target).await;
+            return self
+                .view_in(&log, self.logs.settle(&log, head).await?.unpacked(), target)
+                .await;
         }
         let (head, is_extended) = (log.head(Need::Whole).await?, self.extended.lock().is_some());
         let head = match is_extended {

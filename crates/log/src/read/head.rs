@@ -12,6 +12,7 @@ use ledgerline_format::{
     Bookmark, Checkpoint, Error, Floor, Hint, Link, Position, Result, SCRUB_AGE, Segment, State,
     Tail, Time, Trail, layout,
 };
+use ledgerline_manifest::Commits;
 use tokio::time::Instant;
 
 use super::floors::{Floors, Restarts};
@@ -62,6 +63,10 @@ pub struct Head {
     pub unchecked: Vec<Link>,
     /// Whether the state came from a summary. Only [`Need::Summary`] gets such a head, which is never shared.
     pub(crate) is_abridged: bool,
+    /// Whether a relay gave it. Its queue is then only a sketch, so it takes no segment and no verdict.
+    pub(crate) is_reported: bool,
+    /// In a reported head: the commits after the newest checkpoint, until they are put in its tail.
+    pub(crate) packed: Option<Commits>,
 }
 
 /// What a caller needs of a log's head.
@@ -78,6 +83,7 @@ pub enum Need {
 impl Head {
     /// Replays the next segment.
     pub fn apply(&mut self, segment: &Segment) {
+        debug_assert!(!self.is_reported);
         let mut trail = Trail::new(std::mem::take(&mut self.unchecked), self.state.link());
         trail.push(segment.link(), segment.checked);
         self.unchecked = trail.into_earlier();

@@ -82,16 +82,15 @@ impl Logs {
             let is_known =
                 |head: &Arc<Head>| is_past(head) && !(self.has_remote() && head.is_recent(limit));
             let skim = self.skim(log, Some(target));
-            let (early, skimmed) = match log.last_seen().filter(is_known) {
+            let (early, mut head) = match log.last_seen().filter(is_known) {
                 Some(known) => {
                     let (view, head) = futures::join!(self.assemble(log, &known, limit), skim);
                     (view.ok(), head?)
                 }
                 None => (None, skim.await?),
             };
-            let mut head = skimmed.head.clone();
             if !is_past(&head) || may_be_redescribed(&head.state) {
-                head = self.settle(log, skimmed).await?;
+                head = self.settle(log, head).await?;
             }
             let state = &head.state;
             let early = early.filter(|view| !was_dropped(&head, target, view));
@@ -158,25 +157,30 @@ impl Logs {
         let head = older.as_ref().unwrap_or(head);
         let (checkpoint, next) = log.checkpoints_around(head, |c| limit.includes(c.mark)).await?;
         let covered = checkpoint.map_or(0, |checkpoint| checkpoint.mark.version);
-        let (base, tail) = if covered >= head.tail.start() {
+        let packed = head.packed.as_ref().filter(|_| checkpoint == head.state.checkpoints.newest());
+        let (base, tail) = if let Some(packed) = packed {
+            (log.base(checkpoint).await?, packed.up_to(|mark| limit.includes(mark)))
+        } else if covered >= head.tail.start() {
             let base = log.base(checkpoint).await?;
             let commits = head.tail.commits().iter().take_while(|c| limit.includes(c.mark));
             let after = base.definition.is_some().then_some(covered);
-            (base, commits.filter(|commit| Some(commit.mark.version) > after).cloned().collect())
+            let commits = commits.filter(|commit| Some(commit.mark.version) > after);
+            (base, Vec::from_iter(commits.cloned()).into())
         } else {
             let expected = checkpoint.zip(next).map(|(from, to)| limit.positions_between(from, to));
             let replay = log.replay(head, checkpoint).expecting(expected.unwrap_or(u64::MAX));
             let tail = replay_to(replay, head, limit).await?;
-            (log.base(checkpoint).await?, tail)
+            (log.base(checkpoint).await?, tail.into())
         };
-        let redefined = tail.iter().rev().find_map(|commit| commit.change.definition.clone());
+        let redefined =
+            tail.eventful().iter().rev().find_map(|commit| commit.change.definition.clone());
         let definition = redefined.or_else(|| base.definition.clone());
-        let mark = tail.last().map(|commit| commit.mark).or(base.checkpoint.map(|base| base.mark));
+        let mark = tail.last_mark().or(base.checkpoint.map(|base| base.mark));
         let (Some(definition), Some(mark), LogId::Table(table)) = (definition, mark, log.id) else {
             return Err(Error::NotFound("the table did not exist at that time".to_owned()));
         };
         definition.check_readable()?;
-        Ok(View { logs: self.clone(), table, mark, definition, base, tail: tail.into(), reach })
+        Ok(View { logs: self.clone(), table, mark, definition, base, tail, reach })
     }
 }
 

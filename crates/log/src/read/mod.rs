@@ -32,7 +32,6 @@ pub use names::{Description, check_name};
 pub use observed::Observed;
 pub use replay::{Replay, Run};
 pub use resolved::Patience;
-pub(crate) use verdicts::noted;
 pub use view::{Reach, Target, View};
 
 /// How many tables a read of several asks for at once.

@@ -29,7 +29,7 @@ impl Logs {
         let open = async |pin: Option<Pin>| {
             let pin = pin?;
             let Some(remote) = self.remote() else { return self.pinned(&log, &pin).await.ok() };
-            match remote.get(table, pin.snapshot, None).await {
+            match remote.get(table, pin.snapshot).await {
                 Some(bytes) => self.view_of(&log, &pin, codec::decode(&bytes).ok()?).ok(),
                 None => self.pinned(&log, &pin).await.ok(),
             }
@@ -38,7 +38,7 @@ impl Logs {
             open(log.last_seen().as_deref().and_then(pin_in)),
             self.skim(&log, None)
         );
-        let view = match (pin_in(&skimmed?.head), early) {
+        let view = match (pin_in(&*skimmed?), early) {
             (Some(_), Some(early)) => Some(early),
             (pin, _) => open(pin).await,
         };

@@ -3,7 +3,6 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{
@@ -11,7 +10,7 @@ use ledgerline_format::{
 };
 
 use super::{Floors, Head, trimmed};
-use crate::Log;
+use crate::{Log, Report};
 
 const FIRST_RUN: u64 = 40;
 const LONGEST_RUN: u64 = 256;
@@ -160,14 +159,14 @@ impl Log {
         Replay { log: self.clone(), from, state: State::default(), floors, until, width: FIRST_RUN }
     }
 
-    /// The summary of the head that the checkpoint `to` was made from, unless it would be too long.
+    /// The report of the head that the checkpoint `to` was made from, unless it would be too long.
     /// `from` is the checkpoint before that, and `head` has passed them both.
-    pub async fn summary_between(
+    pub async fn report_between(
         self: &Arc<Self>,
         head: &Head,
         from: Option<Checkpoint>,
         to: Checkpoint,
-    ) -> Result<Option<Bytes>> {
+    ) -> Result<Option<Report>> {
         let width = to.position.saturating_sub(from.map_or(0, |from| from.position));
         if width > LONGEST_RUN {
             return Ok(None);
@@ -175,7 +174,7 @@ impl Log {
         let mut replay = Replay { width, ..self.replay(head, from) };
         let mut tail = Tail::new(from.map_or(0, |from| from.mark.version));
         tail.extend(replay.next().await?.unwrap_or_default().commits);
-        self.summary_of(&Head { state: replay.state, tail, ..Head::default() }).await
+        self.report(&Head { state: replay.state, tail, ..Head::default() }, &[], true, None).await
     }
 
     /// The commits with these versions, as far as `head` has them, oldest first and in batches.

@@ -31,7 +31,8 @@ impl View {
     }
 
     async fn gather(&self, head: &Head, patience: Patience) -> Result<Option<IdSet>> {
-        let Some(unresolved) = Manifests::unresolved_versions(&self.base.manifest, &self.tail)
+        let Some(unresolved) =
+            Manifests::unresolved_versions(&self.base.manifest, self.tail.eventful())
         else {
             return Ok(Some(IdSet::new()));
         };

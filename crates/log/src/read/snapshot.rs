@@ -13,7 +13,6 @@ use tokio::time::{Instant, sleep};
 
 use super::check_name;
 use super::{Need, TABLES_AT_ONCE, on_own_task, short_cut};
-use crate::remote::Skimmed;
 use crate::{Head, Log, Logs, Lookup, Reach, Target, View};
 
 /// For more names than this, one read of the lake log is cheaper than a guess at each.
@@ -82,7 +81,9 @@ impl Logs {
         let mut snapshot = Snapshot::of_tables(self, tables);
         let collect = snapshot.collect(None, Time::MAX).await?;
         let heads = snapshot.heads.into_iter();
-        Ok(heads.map(|(table, (head, _))| (table, (head, collect.cut_of(table.into())))).collect())
+        Ok(heads
+            .map(|(table, (head, _))| (table, (head.unpacked(), collect.cut_of(table.into()))))
+            .collect())
     }
 
     /// Needs no list of names, which in a busy lake is costly. None if a guess was wrong.
@@ -211,7 +212,8 @@ impl<'a> Snapshot<'a> {
             })?;
             let known = last.map(|(head, _)| head).or(self.known.get(&log.id));
             let known = known.map(|known| &known.state);
-            let reading = Reading::of_table(log.id, known, &head.state, &head.tail);
+            let tail = head.tail_after(known.map_or(0, |known| known.table.mark.version));
+            let reading = Reading::of_table(log.id, known, &head.state, &tail);
             Ok(((table, (head, Instant::now())), reading))
         });
         reads.buffer_unordered(TABLES_AT_ONCE).try_collect().await
@@ -225,7 +227,9 @@ impl<'a> Snapshot<'a> {
     ) -> Result<Arc<Head>> {
         let head = match last {
             // The process does not keep an abridged head, and would open the log anew.
-            Some((head, read)) if head.is_abridged && !self.logs.has_remote() => {
+            Some((head, read))
+                if head.is_abridged && !head.is_reported && !self.logs.has_remote() =>
+            {
                 let (log, from) = (log.clone(), Some((Head::clone(head), read.elapsed())));
                 Arc::new(
                     on_own_task(async move {
@@ -235,12 +239,10 @@ impl<'a> Snapshot<'a> {
                     .await?,
                 )
             }
-            _ => match self.logs.skim(log, Some(Target::Latest)).await? {
-                Skimmed { head, is_settled: true } => return Ok(head),
-                Skimmed { head, .. } => head,
-            },
+            _ => self.logs.skim(log, Some(Target::Latest)).await?,
         };
         match self.naming {
+            _ if head.is_reported => Ok(head),
             // All the tables can share one read of a lake log that is being followed anyway.
             Naming::ByLake(_) if head.state.undecided().next().is_some() => {
                 self.logs
@@ -272,9 +274,9 @@ impl<'a> Snapshot<'a> {
         let undecided = BTreeSet::from_iter(parts.map(|part| part.txn.request));
         let half = views
             .values()
-            .find_map(|view| view.tail.iter().find(|it| undecided.contains(&it.request)));
+            .find_map(|view| view.tail.find_part(|request| undecided.contains(&request)));
         match half {
-            Some(commit) => Box::pin(self.logs.check_verdict(commit)).await,
+            Some(commit) => Box::pin(self.logs.check_verdict(&commit)).await,
             None => Ok(()),
         }
     }

@@ -275,9 +275,10 @@ async fn search(log: &Arc<Log>, lake: &Head, part: Undecided) -> Result<Option<V
     Ok(None)
 }
 
-pub(crate) fn noted(log: &Log, mut head: Arc<Head>, verdicts: &[Verdict]) -> Arc<Head> {
+fn noted(log: &Log, mut head: Arc<Head>, verdicts: &[Verdict]) -> Arc<Head> {
     for verdict in verdicts {
         let head = Arc::make_mut(&mut head);
+        debug_assert!(!head.is_reported);
         head.state.note(verdict, &mut head.tail);
     }
     log.observed.note(head.state.newest_time());

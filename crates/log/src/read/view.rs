@@ -8,7 +8,7 @@ use ledgerline_format::{
     Among, Commit, Definition, Error, Filter, IdSet, LiveFile, Mark, Position, Result, RowId,
     TableId, Time, Unresolved, Version,
 };
-use ledgerline_manifest::{Manifests, Totals};
+use ledgerline_manifest::{Commits, Manifests, Totals};
 use serde::{Deserialize, Serialize};
 
 use super::Head;
@@ -47,7 +47,7 @@ pub struct View {
     /// The checkpoint.
     pub base: Arc<Base>,
     /// The commits after it.
-    pub tail: Arc<[Commit]>,
+    pub tail: Commits,
     /// For a view at a time: whether another read could give another.
     pub reach: Reach,
 }
@@ -76,12 +76,13 @@ impl Reach {
 }
 
 /// Asks the manifests, and asks again from a newer checkpoint if cleanup retired this one.
+/// A question on which no append bears is asked `of eventful` commits alone.
 macro_rules! ask {
-    ($view:ident.$question:ident($($argument:expr),*)) => {{
+    ($view:ident.$question:ident($($argument:expr),*) $(of $some:ident)?) => {{
         let mut view = $view.clone();
         loop {
             let (manifests, base) = (view.logs.manifests(), &view.base.manifest);
-            match manifests.$question(view.table, base, &view.tail, $($argument),*).await {
+            match manifests.$question(view.table, base, &view.tail$(.$some())?, $($argument),*).await {
                 Err(error @ Error::Corrupt { .. }) => view = Box::pin(view.rebased(error)).await?,
                 result => break result,
             }
@@ -92,7 +93,7 @@ macro_rules! ask {
 impl View {
     /// The live files that may hold a row that meets `filter`, by ascending id.
     pub async fn files(&self, filter: &Filter) -> Result<Vec<LiveFile>> {
-        ask!(self.files(filter))
+        ask!(self.files_after(filter))
     }
 
     /// The live files shorter than `below_bytes`, by ascending id.
@@ -112,27 +113,27 @@ impl View {
 
     /// The dead rows within `ranges`, and perhaps others. [`Self::unresolved`] takes more away.
     pub async fn dead_rows(&self, ranges: &[RangeInclusive<RowId>]) -> Result<IdSet> {
-        ask!(self.dead_rows(ranges))
+        ask!(self.dead_rows(ranges) of eventful)
     }
 
     /// How many rows are dead.
     pub async fn dead_count(&self) -> Result<u64> {
-        ask!(self.dead_count())
+        ask!(self.dead_count() of eventful)
     }
 
     /// The changes by key whose old rows are not among the dead yet, oldest first.
     pub async fn unresolved(&self) -> Result<Vec<Unresolved>> {
-        ask!(self.unresolved())
+        ask!(self.unresolved() of eventful)
     }
 
     /// The same changes, with only some of their keys.
     pub async fn unresolved_among(&self, among: &Among<'_>) -> Result<Vec<Unresolved>> {
-        ask!(self.unresolved_among(among))
+        ask!(self.unresolved_among(among) of eventful)
     }
 
     /// About how much those changes weigh, counted in keys. Zero only if there are none.
     pub fn backlog(&self) -> u64 {
-        Manifests::backlog(&self.base.manifest, &self.tail)
+        Manifests::backlog(&self.base.manifest, self.tail.eventful())
     }
 
     /// The hashes, within `ranges`, of the files that were ever imported.

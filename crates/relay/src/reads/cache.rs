@@ -1,9 +1,10 @@
 //! What a relay keeps for its readers. Nothing in it can change.
 
+use std::hash::Hash;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_format::{FileName, Position, RequestId, Result, TableId, Version};
+use ledgerline_format::{FileName, RequestId, Result, TableId, Version};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -18,11 +19,7 @@ const LIFETIME: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Key {
-    /// The summary of a confirmed head, by its position and its segment's id.
-    Summary(TableId, Position, u64),
-    /// The same of its outline.
-    Outline(TableId, Position, u64),
-    /// The summary of the head that the checkpoint with this root was made from.
+    /// A reply with the head that the checkpoint with this root was made from.
     Past(TableId, FileName),
     /// A segment, a pack or a data file, by its key. A segment counts only as its files' checksums allow.
     Rows(String),
@@ -32,25 +29,32 @@ pub(super) enum Key {
     Resolves(TableId, RequestId, Version, usize),
     /// A range of a uniquely named file.
     File(TableId, FileName, Option<(u64, u64)>),
+    /// A reply with the frames of a piece between these offsets, repacked.
+    Frames(TableId, FileName, Vec<u64>),
 }
 
 #[derive(Debug)]
 pub(super) struct Cache {
-    kept: Mutex<Kept>,
+    kept: Mutex<Kept<Key, Bytes>>,
     making: Sharing<Key, Bytes>,
 }
 
+/// Values for a while, within a limit on their bytes.
 #[derive(Debug)]
-struct Kept {
+pub(super) struct Kept<K: Hash + Eq, V> {
     /// The oldest goes first, however often it is used.
-    entries: LruCache<Key, (Bytes, Instant)>,
+    entries: LruCache<K, (V, usize, Instant)>,
     bytes: usize,
+    most_bytes: usize,
 }
 
 impl Cache {
     pub fn new() -> Self {
-        let kept = Kept { entries: LruCache::unbounded(), bytes: 0 };
-        Self { kept: Mutex::new(kept), making: Sharing::new(1) }
+        Self { kept: Mutex::new(Kept::new(MOST_BYTES)), making: Sharing::new(1) }
+    }
+
+    pub fn has(&self, key: &Key) -> bool {
+        self.kept.lock().get(key).is_some()
     }
 
     /// What is kept under this key, or else what `make` gives, which all who ask meanwhile share.
@@ -63,27 +67,32 @@ impl Cache {
             return Ok(bytes);
         }
         let (bytes, _) = self.making.run(key.clone(), Until::ItEnds, make).await?;
-        self.kept.lock().keep(key, &bytes);
+        let mut kept = self.kept.lock();
+        if kept.get(&key).is_none() {
+            // A copy, because a reply's bytes may keep a larger buffer alive.
+            kept.put(key, Bytes::copy_from_slice(&bytes), bytes.len());
+        }
         Ok(bytes)
     }
 }
 
-impl Kept {
-    fn get(&mut self, key: &Key) -> Option<Bytes> {
-        while let Some((_, (oldest, made))) = self.entries.peek_lru()
-            && (self.bytes > MOST_BYTES || made.elapsed() > LIFETIME)
-        {
-            self.bytes -= oldest.len() + OVERHEAD;
-            self.entries.pop_lru();
-        }
-        self.entries.peek(key).map(|(bytes, _)| bytes.clone())
+impl<K: Hash + Eq, V: Clone> Kept<K, V> {
+    pub fn new(most_bytes: usize) -> Self {
+        Self { entries: LruCache::unbounded(), bytes: 0, most_bytes }
     }
 
-    fn keep(&mut self, key: Key, bytes: &[u8]) {
-        if self.get(&key).is_none() {
-            self.bytes += bytes.len() + OVERHEAD;
-            // A copy, because a reply's bytes may keep a larger buffer alive.
-            self.entries.put(key, (Bytes::copy_from_slice(bytes), Instant::now()));
+    pub fn get(&mut self, key: &K) -> Option<V> {
+        while let Some((_, (_, bytes, made))) = self.entries.peek_lru()
+            && (self.bytes > self.most_bytes || made.elapsed() > LIFETIME)
+        {
+            self.bytes -= bytes;
+            self.entries.pop_lru();
         }
+        self.entries.peek(key).map(|(value, ..)| value.clone())
+    }
+
+    pub fn put(&mut self, key: K, value: V, bytes: usize) {
+        let replaced = self.entries.put(key, (value, bytes + OVERHEAD, Instant::now()));
+        self.bytes = self.bytes + bytes + OVERHEAD - replaced.map_or(0, |(_, bytes, _)| bytes);
     }
 }

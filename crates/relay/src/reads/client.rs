@@ -1,7 +1,6 @@
 //! The caller's end of a read. Whatever a relay cannot do, the caller does in the bucket.
 
 use std::convert::Infallible;
-use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -17,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::feeds::LONGEST_HOLD;
-use super::{Found, LARGEST_RANGE, Query, Read};
+use super::{Found, LARGEST_RANGE, MOST_FRAMES, Query, Read};
 use crate::admission::Priority;
 use crate::pings::stay_awake;
 use crate::rights::Door;
@@ -109,6 +108,14 @@ impl Reader {
             }
         }
         Err(Error::Unavailable("the relays are overloaded; try again".to_owned()))
+    }
+
+    /// Asks for what never changes. Any relay can serve that, and a hot table's own has enough to do.
+    async fn ask_home(&self, query: Query) -> Option<Found> {
+        (self.is_present() == Some(true)).then_some(())?;
+        let relay = self.relays.owner(self.home().into()).await?;
+        self.relays.contact(&relay).full_until(Priority::Read).is_none().then_some(())?;
+        self.ask(self.home(), query).await
     }
 
     /// Asks the relay of `log`, and then the next, until one answers or the bucket is the better way.
@@ -285,10 +292,10 @@ impl Remote for Reader {
         table: TableId,
         limit: Limit,
         later: Checkpoint,
-    ) -> BoxFuture<'_, Result<Option<Bytes>>> {
+    ) -> BoxFuture<'_, Result<Option<Report>>> {
         Box::pin(async move {
             let found = self.read(table, Query::Past { table, limit, later }).await?;
-            Ok(if let Some(Found::Past(summary)) = found { Some(summary.0) } else { None })
+            Ok(if let Some(Found::Past(report)) = found { Some(report) } else { None })
         })
     }
 
@@ -329,24 +336,28 @@ impl Remote for Reader {
 }
 
 impl PieceSource for Reader {
-    fn get(
+    fn get(&self, table: TableId, name: FileName) -> BoxFuture<'_, Option<Bytes>> {
+        Box::pin(async move {
+            let found = self.ask_home(Query::File { table, name }).await?;
+            if let Found::File(bytes) = found { Some(bytes.0) } else { None }
+        })
+    }
+
+    fn frames(
         &self,
         table: TableId,
         name: FileName,
-        range: Option<Range<u64>>,
-    ) -> BoxFuture<'_, Option<Bytes>> {
+        offsets: Vec<u64>,
+    ) -> BoxFuture<'_, Option<Vec<Bytes>>> {
         Box::pin(async move {
-            let is_short = range.as_ref().is_none_or(|it| it.end - it.start <= LARGEST_RANGE);
-            if !is_short || self.is_present() != Some(true) {
+            let length = offsets.last()?.checked_sub(*offsets.first()?)?;
+            (length <= LARGEST_RANGE && offsets.len() <= MOST_FRAMES).then_some(())?;
+            let Found::Frames(frames) =
+                self.ask_home(Query::Frames { table, name, offsets }).await?
+            else {
                 return None;
-            }
-            // Any relay can serve what never changes, and a hot table's own has enough to do.
-            let relay = self.relays.owner(self.home().into()).await?;
-            if self.relays.contact(&relay).full_until(Priority::Read).is_some() {
-                return None;
-            }
-            let found = self.ask(self.home(), Query::File { table, name, range }).await?;
-            if let Found::File(bytes) = found { Some(bytes.0) } else { None }
+            };
+            Some(frames.into_iter().map(|frame| frame.0).collect())
         })
     }
 }

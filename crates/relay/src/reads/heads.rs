@@ -1,13 +1,34 @@
 //! What a relay tells its readers of heads: a table's newest, one of its past, and the lake's.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use futures::FutureExt;
-use ledgerline_format::{Checkpoint, Error, Result, State, TableId};
+use ledgerline_format::{Bookmark, Checkpoint, Error, Result, State, TableId, TxnId, codec};
 use ledgerline_log::{Head, Limit, Lookup, Report, Target};
+use parking_lot::Mutex;
 
-use super::Reads;
-use super::cache::Key;
+use super::cache::{Kept, Key};
 use super::looks::Caller;
+use super::{Found, Reads};
+use crate::Reply;
+
+const MOST_BYTES: usize = 64 << 20;
+
+/// The last report of each table, with its commits and without.
+#[derive(Debug)]
+pub(super) struct Reports(Mutex<Kept<(TableId, bool), Made>>);
+
+type Made = Arc<(Source, Report)>;
+
+/// What a report was made from: a confirmed head, its count of floors, and the parts that had verdicts.
+type Source = (Bookmark, u64, Vec<TxnId>);
+
+impl Reports {
+    pub fn new() -> Self {
+        Self(Mutex::new(Kept::new(MOST_BYTES)))
+    }
+}
 
 impl Reads {
     /// A table's head, with the commits since its newest checkpoint if `target` may need them.
@@ -25,18 +46,20 @@ impl Reads {
             false => (head, Vec::new()),
         };
         let head = Box::pin(self.logs.placed(&log, head, &verdicts)).await?;
-        let (end, told) = (head.end(), head.clone());
-        if !target.is_some_and(|target| head.is_recent(target.into())) {
-            let state = async move { Ok(Report::outline(&told)) };
-            let state = self.cache.get(Key::Outline(table, end.position, end.segment), state);
-            return Ok(Report::of_outline(&head, state.await?, verdicts));
-        }
-        let summary = async move { Ok(log.summary_of(&told).await?.unwrap_or_default()) };
-        let summary = self.cache.get(Key::Summary(table, end.position, end.segment), summary);
-        Ok(Report::of_summary(&head, unless_too_long(summary.await?)?, verdicts))
+        let is_whole = target.is_some_and(|target| head.is_recent(target.into()));
+        let source = (head.end(), head.floors.count, verdicts.iter().map(|it| it.txn).collect());
+        let last = self.reports.0.lock().get(&(table, is_whole));
+        let earlier = match last.as_deref() {
+            Some((its, report)) if *its == source => return Ok(report.clone()),
+            last => last.map(|(_, report)| report),
+        };
+        let report = log.report(&head, &verdicts, is_whole, earlier).await?.ok_or_else(too_long)?;
+        let made = Arc::new((source, report.clone()));
+        self.reports.0.lock().put((table, is_whole), made, report.bytes());
+        Ok(report)
     }
 
-    /// The summary of the head that the first checkpoint past `limit` was made from.
+    /// A reply with the head that the first checkpoint past `limit` was made from.
     ///
     /// That cannot change, so any head will do that has a `later` checkpoint which the caller has seen.
     pub(super) async fn past(
@@ -53,9 +76,13 @@ impl Reads {
         head.state.check_writable()?;
         let (from, to) = log.checkpoints_around(&head, |it| limit.includes(it.mark)).await?;
         let to = to.ok_or_else(|| Error::NotFound("no checkpoint is that late".to_owned()))?;
-        let summary =
-            async move { Ok(log.summary_between(&head, from, to).await?.unwrap_or_default()) };
-        unless_too_long(self.cache.get(Key::Past(table, to.root), summary).await?)
+        let reply = async move {
+            let report = log.report_between(&head, from, to).await?;
+            // No bytes stand for one that is too long, so that it is not made again.
+            Ok(report.map(|it| codec::encode(&Reply::Found(Found::Past(it)))).unwrap_or_default())
+        };
+        let reply = self.cache.get(Key::Past(table, to.root), reply).await?;
+        (!reply.is_empty()).then_some(reply).ok_or_else(too_long)
     }
 
     /// What the lake log says of some names.
@@ -65,8 +92,6 @@ impl Reads {
     }
 }
 
-/// An empty summary stands for one that is too long, so that it is not made again.
-fn unless_too_long(summary: Bytes) -> Result<Bytes> {
-    let too_long = || Error::Unsupported("the head is too long for a reply".to_owned());
-    (!summary.is_empty()).then_some(summary).ok_or_else(too_long)
+fn too_long() -> Error {
+    Error::Unsupported("the head is too long for a reply".to_owned())
 }

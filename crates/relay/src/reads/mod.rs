@@ -10,12 +10,12 @@ mod cache;
 mod client;
 mod enclose;
 mod feeds;
+mod files;
 mod heads;
 mod looks;
 mod server;
 mod verdicts;
 
-use std::ops::Range;
 use std::time::Duration;
 
 use ledgerline_format::{Checkpoint, Commit, Content, FileName, LogId, Mark, State, TableId};
@@ -29,6 +29,8 @@ use crate::rights::{Nonce, Voucher};
 
 /// The most bytes of an object that one call may ask for.
 const LARGEST_RANGE: u64 = 1 << 20;
+/// And the most frames, whose offsets must fit in it.
+const MOST_FRAMES: usize = 1024;
 
 /// A call to read.
 #[derive(Debug, Serialize, Deserialize)]
@@ -57,7 +59,9 @@ enum Query {
     /// The same, of the commits that tell which of its rows were superseded.
     Resolves { table: TableId, after: Mark, hold: Duration },
     /// What does this file among a table's checkpoints hold?
-    File { table: TableId, name: FileName, range: Option<Range<u64>> },
+    File { table: TableId, name: FileName },
+    /// Which frames of such a file lie between these offsets?
+    Frames { table: TableId, name: FileName, offsets: Vec<u64> },
 }
 
 /// The answer to a [`Read`].
@@ -67,10 +71,11 @@ pub(crate) enum Found {
     Table(Option<TableId>),
     Description(Description),
     Head(Report),
-    Past(Content),
+    Past(Report),
     Excerpt(Box<State>),
     Commits(Option<Vec<Commit>>),
     File(Content),
+    Frames(Vec<Content>),
 }
 
 impl Read {
@@ -78,7 +83,7 @@ impl Read {
     pub fn longest_absence(&self) -> Duration {
         match self.query {
             // A read that has been let in should end soon, and this costs the bucket one request.
-            Query::File { .. } => Duration::ZERO,
+            Query::File { .. } | Query::Frames { .. } => Duration::ZERO,
             _ if self.is_for_writer() || self.hold().is_some() => Duration::MAX,
             _ => Duration::from_secs(2),
         }
@@ -105,7 +110,8 @@ impl Query {
             | Self::Past { table, .. }
             | Self::Commits { table, .. }
             | Self::Resolves { table, .. }
-            | Self::File { table, .. } => (*table).into(),
+            | Self::File { table, .. }
+            | Self::Frames { table, .. } => (*table).into(),
         }
     }
 

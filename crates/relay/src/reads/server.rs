@@ -1,6 +1,5 @@
 //! The relay's end of a read.
 
-use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,18 +7,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::{BoxFuture, ready};
-use ledgerline_bucket::Hedging;
-use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{Content, Error, FileName, LogId, Result, TableId, codec};
+use ledgerline_format::{Content, Error, LogId, Result, TableId, codec};
 use ledgerline_log::{Description, Head, Log, Logs};
 use tokio::sync::Semaphore;
 
-use super::cache::{Cache, Key};
+use super::cache::Cache;
 use super::enclose::Encloser;
 use super::feeds::Feeds;
+use super::heads::Reports;
 use super::looks::{Caller, Looks};
 use super::verdicts::Inquiries;
-use super::{Found, LARGEST_RANGE, Query, Read};
+use super::{Found, Query, Read};
 use crate::rights::Rights;
 use crate::{Relays, Reply};
 
@@ -35,6 +33,7 @@ pub(crate) struct Reads {
     pub(super) logs: Logs,
     pub(super) looks: Looks,
     pub(super) cache: Cache,
+    pub(super) reports: Reports,
     pub(super) feeds: Feeds,
     pub(super) relays: Arc<Relays>,
     pub(super) inquiries: Inquiries,
@@ -56,6 +55,7 @@ impl Reads {
             logs,
             looks: Looks::new(),
             cache: Cache::new(),
+            reports: Reports::new(),
             relays,
             inquiries: Inquiries::new(),
             rights,
@@ -141,7 +141,7 @@ impl Reads {
             Query::Description(table) => own(self.describe(table), Found::Description),
             Query::Head { table, target } => own(self.report(table, target), Found::Head),
             Query::Past { table, limit, later } => {
-                own(self.past(table, limit, later), |it| Found::Past(Content(it)))
+                Box::pin(self.past(table, limit, later).map_ok(Prepared::Shared))
             }
             Query::Excerpt(lookup) => {
                 own(async move { self.excerpt(&lookup).await.map(Box::new) }, Found::Excerpt)
@@ -154,8 +154,11 @@ impl Reads {
                         .map_ok(|it| it.map_or(none, Prepared::Shared)),
                 )
             }
-            Query::File { table, name, range } => {
-                own(self.file(table, name, range), |it| Found::File(Content(it)))
+            Query::File { table, name } => {
+                own(self.file(table, name, None), |it| Found::File(Content(it)))
+            }
+            Query::Frames { table, name, offsets } => {
+                Box::pin(self.frames(table, name, offsets).map_ok(Prepared::Shared))
             }
         }
     }
@@ -204,28 +207,5 @@ impl Reads {
         let (lake, knows) = (self.logs.lake(), |it: Arc<Head>| it.state.catalog.knows(table));
         Ok(knows(self.looks.any(&lake).await?)
             || knows(self.looks.fresh(&lake, Caller::Writer).await?))
-    }
-
-    async fn file(
-        &self,
-        table: TableId,
-        name: FileName,
-        range: Option<Range<u64>>,
-    ) -> Result<Bytes> {
-        let (objects, ends) = (self.logs.objects().clone(), range.map(|it| (it.start, it.end)));
-        let read = async move {
-            let key = layout::file(table.into(), Area::Checkpoints, name);
-            // One byte too many shows that a file is too long, without fetching it all.
-            let (start, end) = ends.unwrap_or((0, u64::MAX));
-            let range = start..end.min(start.saturating_add(LARGEST_RANGE + 1));
-            let found = match range.is_empty() {
-                true => None,
-                false => objects.get(&key, Some(range), Hedging::Normal).await?,
-            };
-            let fits = |bytes: &Bytes| bytes.len() as u64 <= LARGEST_RANGE;
-            let none = || Error::NotFound("the file is gone, or too long".to_owned());
-            found.map(|object| object.bytes).filter(fits).ok_or_else(none)
-        };
-        self.cache.get(Key::File(table, name, ends), read).await
     }
 }
