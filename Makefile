@@ -176,13 +176,13 @@ test-jvm: compile packages | engines $(MORE_ENGINES)
 	time $(MAVEN) -Dnative=$(BUILT) -Dscratch=$(or $(TMPDIR),/tmp) --threads 3 --fail-at-end -Pdist -Ddist=$(TARGET)/jars \
 		-Dtest=none -Dsurefire.failIfNoSpecifiedTests=false verify
 
-## Trino, ClickHouse, DuckDB 2.0, Iceberg's sink for Kafka Connect, and its compatibility kit.
-test-engines: develop $(MORE_ENGINES) $(JAVA25_HOME)/bin/java .tools/duckdb2/ready .tools/chdb/ready
+## Trino, dbt, ClickHouse, DuckDB 2.0, Iceberg's sink for Kafka Connect, and its compatibility kit.
+test-engines: develop $(MORE_ENGINES) $(JAVA25_HOME)/bin/java .tools/duckdb2/ready .tools/chdb/ready .tools/dbt/ready
 	time JAVA25_HOME=$(JAVA25_HOME) .tools/bin/pytest -m engines --numprocesses $$((($(CORES) + 7) / 8)) --dist worksteal python/tests/engines
 	time PYTHONPATH=$(CURDIR)/.tools/duckdb2 .tools/bin/pytest -k duckdb --numprocesses $$((($(CORES) + 7) / 8)) --dist worksteal python/tests/engines
 
-# Each has a folder of its own, as .tools has another DuckDB, and chDB would bring other versions of its packages.
-.tools/duckdb2/ready .tools/chdb/ready: .tools/%/ready: python/tests/engines/requirements-%.txt | .tools/ready
+# Each has a folder of its own, as .tools has another DuckDB, and chDB and dbt would bring other versions of its packages.
+.tools/duckdb2/ready .tools/chdb/ready .tools/dbt/ready: .tools/%/ready: python/tests/engines/requirements-%.txt | .tools/ready
 	rm -rf $(@D)
 	.tools/bin/pip install --quiet --no-deps --target $(@D) --requirement $<
 	touch $@

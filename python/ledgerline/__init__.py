@@ -5,7 +5,7 @@ from ._convert import lit
 from ._grants import Grant, GrantChange
 from ._lake import Lake, open
 from ._read import Changes, Result, Scan, Snapshot, TableView
-from ._records import Commit, DroppedTable, HistoryEntry, Pin, Settings, Staged, WriterState
+from ._records import Commit, DroppedTable, HistoryEntry, Pin, Settings, Staged, View, WriterState
 from ._reports import (
     AdoptReport,
     BackupReport,
@@ -77,6 +77,7 @@ __all__ = [
     "UpgradeReport",
     "VacuumReport",
     "VerifyReport",
+    "View",
     "WriterState",
     "lit",
     "open",

@@ -14,7 +14,7 @@ from . import _convert, _native, _sql
 from ._grants import Granting
 from ._interrupts import names_commits
 from ._read import Result, Snapshot
-from ._records import Commit, DroppedTable, Isolation, Pin
+from ._records import Commit, DroppedTable, Isolation, Pin, View
 from ._reports import (
     AdoptReport,
     BackupReport,
@@ -119,6 +119,7 @@ class Lake(Granting):
         isolation: Isolation = "write-serializable",
         properties: Mapping[str, str] | None = None,
         exist_ok: bool = False,
+        replace: bool = False,
         labels: _convert.Labels | None = None,
     ) -> Table:
         """Creates a table, whose version 0 is empty.
@@ -134,7 +135,11 @@ class Lake(Granting):
             properties: Free-form settings. `compression` and `bounds-columns` steer writers.
             exist_ok: Gives the table as it is if it exists. That must take every row of `schema`,
                 and have the key and partitions that are given, or `AlreadyExistsError` says why.
+            replace: Empties the table if it exists, and gives it these columns, this key and these
+                partitions. It keeps its history, and the settings that are not given.
         """
+        if exist_ok and replace:
+            raise InvalidInputError("give exist_ok or replace, not both")
         id = self._handle.create_table(
             name,
             _convert.schema_capsule(schema),
@@ -145,6 +150,7 @@ class Lake(Granting):
             isolation,
             dict(properties or {}),
             exist_ok,
+            replace,
             _convert.labels(labels),
         )
         return self._table(id, name)
@@ -176,6 +182,48 @@ class Lake(Granting):
         given. Once cleanup has found its retention over, this raises `NotFoundError`.
         """
         return self._table(*self._handle.undrop_table(name, to))
+
+    def create_view(
+        self,
+        name: str,
+        sql: str,
+        *,
+        dialects: Mapping[str, str] | None = None,
+        replace: bool = False,
+    ) -> None:
+        """Gives a query a name, by which SQL reads it. Views and tables share their names.
+
+        Args:
+            sql: The query in Ledgerline's SQL, which gives the view its columns.
+            dialects: The same query for other engines, as in `{"trino": ..., "spark": ...}`.
+                These are kept as they are, and an engine with no text is refused the view.
+            replace: Takes the place of a view of that name, with all its texts.
+        """
+        self._handle.names().create_view(name, sql, dict(dialects or {}), replace)
+
+    def view(self, name: str, *, version: int | None = None) -> View:
+        """What a view selects, now or at an earlier version. Read its rows with `sql`."""
+        return View(**json.loads(self._handle.names().view(name, version)))
+
+    def views(self) -> list[str]:
+        """The names of all the views, sorted."""
+        return self._handle.names().views()
+
+    def rename_view(self, old: str, new: str) -> None:
+        """Renames a view. Those that select from it go on using the old name."""
+        self._handle.names().rename_view(old, new)
+
+    def drop_view(self, name: str) -> None:
+        """Drops a view, which `undrop_view` can bring back until its retention is over."""
+        self._handle.names().drop_view(name)
+
+    def undrop_view(self, name: str, to: str | None = None) -> None:
+        """Brings back the view that was last dropped with this name, or the one with this `id`."""
+        self._handle.names().undrop_view(name, to)
+
+    def namespaces(self) -> list[str]:
+        """The names of all the namespaces, sorted. `sales.orders` lies in `sales`."""
+        return self._handle.names().namespaces()
 
     def sql(
         self,

@@ -133,11 +133,24 @@ class DroppedTable:
     """When its retention is over, and cleanup may purge it."""
     damage: str | None = None
     """What is wrong with its log, if that cannot be read."""
+    kind: Literal["table", "view"] = "table"
+    """A view is brought back by `undrop_view`."""
 
     @classmethod
     def _of(cls, table: dict[str, Any]) -> DroppedTable:
         timestamp, expires = (_convert.time(table[name]) for name in ("timestamp", "expires"))
-        return cls(table["name"], table["id"], timestamp, expires, table["damage"])
+        return cls(table["name"], table["id"], timestamp, expires, table["damage"], table["kind"])
+
+
+@dataclass(frozen=True, slots=True)
+class View:
+    """One version of a view of SQL."""
+
+    name: str
+    version: int
+    columns: list[str]
+    texts: dict[str, str]
+    """Its query in each dialect. That of Ledgerline's own SQL is `ledgerline`."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -162,6 +162,14 @@ class Table(RowWrites[Commit]):
         """Shuts out earlier instances of a writer. Write with its `epoch`, after its `sequence`."""
         return WriterState(**json.loads(self._handle.claim_writer(writer)))
 
+    def reset_writer(self, writer: str) -> Commit:
+        """Forgets a stopped writer's last batch and its offsets, so that it may begin again.
+
+        Its batches are then saved even if they were before. A table that holds any writer's place
+        cannot be replaced.
+        """
+        return self._outcome(self._handle.reset_writer(writer))
+
     # Upkeep. Any of it may run at any time, beside any readers and writers.
 
     def compact(

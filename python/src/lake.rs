@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline::grants::{Grant, On, right_named};
 use ledgerline::{
-    BackupOptions, Options, Surroundings, TableId, TableOptions, Time, UpgradeOptions,
+    BackupOptions, Isolation, Options, Surroundings, TableId, TableOptions, Time, UpgradeOptions,
     VacuumOptions,
 };
 use ledgerline_adopt::ImportOptions;
@@ -23,6 +23,7 @@ use crate::runtime::{Local, Threads, run, wait};
 use crate::sql::{Inputs, sql};
 use crate::table::Table;
 use crate::values::{self, Commit, Labels, Token, json, variant};
+use crate::views::Names;
 use crate::write::Writer;
 
 #[pyclass(frozen, module = "ledgerline._native")]
@@ -129,24 +130,34 @@ impl Lake {
         isolation: &str,
         properties: BTreeMap<String, String>,
         exist_ok: bool,
+        replace: bool,
         labels: Labels,
     ) -> PyResult<u64> {
-        let defaults = TableOptions::default();
-        let options = TableOptions {
-            partition_by,
-            key,
-            retention: retention.unwrap_or(defaults.retention),
-            grace: grace.unwrap_or(defaults.grace),
-            isolation: variant(isolation)?,
-            properties,
+        let isolation: Isolation = variant(isolation)?;
+        let given = |options: &mut TableOptions| {
+            (options.partition_by, options.key) = (partition_by, key);
+            options.retention = retention.unwrap_or(options.retention);
+            options.grace = grace.unwrap_or(options.grace);
+            options.isolation = isolation.max(options.isolation);
+            options.properties.extend(properties);
         };
         let (py, schema) = (schema.py(), import_schema(schema)?);
         let lake = self.labelled(labels)?;
+        if replace {
+            let to = lake.reserve_or_replace(name, &schema, given);
+            return Ok(run(py, async { to.await?.fill(Vec::new()).await })?.id.table.0);
+        }
+        let mut options = TableOptions::default();
+        given(&mut options);
         let table = match exist_ok {
             true => run(py, lake.ensure_table(name, &schema, &options))?,
             false => run(py, lake.create_table(name, &schema, &options))?,
         };
         Ok(table.id().0)
+    }
+
+    fn names(&self) -> PyResult<Names> {
+        Ok(Names(Local::new(self.lake.get()?.clone())))
     }
 
     fn sql(&self, py: Python<'_>, text: &str, inputs: &Inputs) -> PyResult<Source> {

@@ -20,6 +20,7 @@ mod sql;
 mod subscribe;
 mod table;
 mod values;
+mod views;
 mod write;
 
 #[pyo3::pymodule]
@@ -42,6 +43,8 @@ mod _native {
     use crate::subscribe::Subscription;
     #[pymodule_export]
     use crate::table::Table;
+    #[pymodule_export]
+    use crate::views::Names;
     #[pymodule_export]
     use crate::write::Writer;
 

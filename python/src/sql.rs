@@ -56,8 +56,14 @@ impl Inputs {
 }
 
 pub fn sql(py: Python<'_>, session: Session, text: &str, inputs: &Inputs) -> PyResult<Source> {
+    on_query_threads(py, session.run_with(text, &inputs.0).boxed())
+}
+
+pub fn on_query_threads(
+    py: Python<'_>,
+    mut work: future::BoxFuture<'_, ledgerline::Result<ledgerline_sql::Answer>>,
+) -> PyResult<Source> {
     let threads = Threads::get(py)?.for_queries(py)?;
-    let mut work = session.run_with(text, &inputs.0).boxed();
     // DataFusion spawns its tasks wherever it is polled.
     let work = future::poll_fn(|context| {
         let _entered = threads.enter();

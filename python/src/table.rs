@@ -107,6 +107,10 @@ impl Table {
         json(run(py, self.0.get()?.claim_writer(name))?)
     }
 
+    fn reset_writer(&self, py: Python<'_>, name: &str) -> PyResult<Commit> {
+        run(py, self.0.get()?.reset_writer(name)).map(commit)
+    }
+
     fn restore(&self, py: Python<'_>, view: &View) -> PyResult<Commit> {
         run(py, self.0.get()?.restore_to(view.0.get()?)).map(commit)
     }

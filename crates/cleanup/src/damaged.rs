@@ -12,7 +12,7 @@ use std::time::Duration;
 use ledgerline_bucket::{Claim, Hedging};
 use ledgerline_commit::Writer;
 use ledgerline_format::{
-    Definition, Error, Floor, IdSet, Naming, Position, Result, Segment, State, TableId, Time,
+    Definition, Error, Floor, IdSet, Kind, Naming, Position, Result, Segment, State, TableId, Time,
     codec, layout,
 };
 use ledgerline_log::{Floors, Logs};
@@ -35,19 +35,30 @@ pub const PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_se
 
 /// Drops the table that has this name, also if its log cannot be read.
 pub async fn drop_table(writer: &Writer, name: &str) -> Result<()> {
-    drop_ending_pins(writer, name, false).await
+    drop_named(writer, Kind::Table, name).await
+}
+
+/// The same, for a table or a view.
+pub async fn drop_named(writer: &Writer, kind: Kind, name: &str) -> Result<()> {
+    let (table, found) = writer.holder(name).await?;
+    found.require(kind, name)?;
+    drop_found(writer, table, name, false).await
 }
 
 /// A damaged table that a pin holds is refused, unless the drop `may_end_pins`.
 pub async fn drop_ending_pins(writer: &Writer, name: &str, may_end_pins: bool) -> Result<()> {
-    let (logs, table) = (writer.logs(), writer.table_id(name).await?);
+    drop_found(writer, writer.holder(name).await?.0, name, may_end_pins).await
+}
+
+async fn drop_found(writer: &Writer, table: TableId, name: &str, may_end_pins: bool) -> Result<()> {
+    let logs = writer.logs();
     let is_gone = match check_readable(logs, table).await {
         // Damage to the lake's own log is no reason to shut a table's.
         Err(Error::Corrupt { key, .. }) if layout::table_of(&key) == Some(table) => false,
         // An earlier call may have died half-way.
         Err(Error::NotFound(_)) => true,
         _ => {
-            writer.drop_table(name).await?;
+            writer.drop_table_from(table, name, None).await?;
             Box::pin(crate::subscribers::copy_places(writer, table)).await;
             return Ok(());
         }

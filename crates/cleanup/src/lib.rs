@@ -43,7 +43,7 @@ use serde::Serialize;
 
 pub use agreement::{check_has_verdicts, last_transactions, verify_agreement, verify_known};
 pub use backup::{clean_backup, purge_from_backup, table_folders, was_shut_damaged};
-pub use damaged::{DAMAGED, drop_table};
+pub use damaged::{DAMAGED, drop_named, drop_table};
 pub use end::check_reaches;
 pub use failures::Failures;
 pub use lake::{vacuum_lake, vacuum_lake_log};

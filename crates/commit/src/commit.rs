@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all, try_join_all};
 use ledgerline_format::{
-    Action, Answer, Basis, Change, CommitId, Definition, Ending, Error, LogId, Mark, Naming,
+    Action, Answer, Basis, Change, CommitId, Definition, Ending, Error, Kind, LogId, Mark, Naming,
     Operation, Proposal, Refusal, Request, Result, Ruling, TableId, Ticket, TxnId, Verdict, Write,
     check_limits,
 };
@@ -106,7 +106,8 @@ impl Writer {
             self.objects().test_racing_writes().await?;
         }
         Box::pin(self.check_lake_can_follow(name)).await?;
-        let naming = Naming::new(table, None, Some(name));
+        let is_view = definition.view.is_some();
+        let naming = Naming { is_view, ..Naming::new(table, None, Some(name)) };
         let (operation, definition) = (Operation::Create, Some(Arc::new(definition)));
         let create = Change { operation, definition, ..rows.into() };
         self.commit_naming(vec![Edit::blind(table, name, Some(create))], Some(naming)).await
@@ -114,8 +115,14 @@ impl Writer {
 
     /// Renames a table.
     pub async fn rename_table(&self, from: &str, to: &str) -> Result<()> {
+        self.rename(Kind::Table, from, to).await
+    }
+
+    /// Renames a table or a view.
+    pub async fn rename(&self, kind: Kind, from: &str, to: &str) -> Result<()> {
         check_name(to)?;
-        let table = self.table_id(from).await?;
+        let (table, found) = self.holder(from).await?;
+        found.require(kind, from)?;
         let naming = Naming::new(table, Some(from), Some(to));
         self.commit_naming(vec![Edit::blind(table, from, None)], Some(naming)).await.map(drop)
     }
@@ -373,6 +380,12 @@ pub fn explain(table: &str, refusal: Refusal) -> Error {
                 "{table:?} takes no more than {} named writers, and forgets none: reuse a name with a \
                  higher sequence",
                 ledgerline_format::MOST_WRITERS
+            ))
+        }
+        Refusal::Unsupported(lack) if lack == ledgerline_format::NO_PLACES => {
+            Error::InvalidInput(format!(
+                "{table:?} cannot be replaced while it holds the place of a named writer or a \
+                 subscriber: stop that job, and reset the writer or unsubscribe"
             ))
         }
         Refusal::Unsupported(rule) if rule.starts_with(ledgerline_format::adoption::RULE) => {

@@ -160,6 +160,7 @@ async fn find_batch(
         return Ok(Some((request, mark)));
     }
     let (first, is_whole) = batch_lies_after(log, head, token).await?;
+    let (first, is_whole) = (first.max(stream.reset_at), is_whole || first <= stream.reset_at);
     let sequence = |commit: &Commit| {
         commit.change.token.as_ref().filter(|t| t.name == token.name).map(|t| t.sequence)
     };

@@ -57,7 +57,7 @@ impl Subject {
     }
 
     async fn table_id(&self, name: &str) -> Result<TableId> {
-        self.lake().await?.state.catalog.table(name)
+        self.lake().await?.state.catalog.only_table_at(name, ledgerline::Time::MAX)
     }
 }
 

@@ -86,8 +86,9 @@ impl Subject {
     /// Opens only the tables on the page.
     pub(crate) async fn page(&self, search: Search) -> Result<Page> {
         let lake = self.lake().await?;
-        let (names, wanted) = (&lake.state.catalog.names, search.contains.to_lowercase());
-        let found = names.iter().filter(|(name, _)| name.to_lowercase().contains(&wanted));
+        let names = Vec::from_iter(lake.state.catalog.named(ledgerline::Kind::Table));
+        let wanted = search.contains.to_lowercase();
+        let found = names.iter().copied().filter(|(name, _)| name.to_lowercase().contains(&wanted));
         let found = Vec::from_iter(found);
         let shown = found.iter().skip(search.offset).take(PAGE);
         let rows = Vec::from_iter(shown.map(|&(name, &table)| self.row(name, table)));

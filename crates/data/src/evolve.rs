@@ -108,6 +108,9 @@ pub fn set_properties(
 
 /// Brings back the columns of an earlier revision. Only that revision's files may stay.
 pub fn revert(next: &mut Definition, earlier: &Definition) {
+    if earlier.replaced_at != next.replaced_at {
+        return crate::replace::undo(next, earlier);
+    }
     let (mut now, mut then) = (Vec::new(), Vec::new());
     list_names(&next.fields, 0, next.revision, &mut now);
     list_names(&earlier.fields, 0, next.revision, &mut then);

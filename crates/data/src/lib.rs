@@ -43,6 +43,7 @@ mod partition;
 mod portable;
 mod properties;
 mod read;
+pub mod replace;
 mod row_hashes;
 mod seal;
 mod shape;

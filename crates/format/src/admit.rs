@@ -212,6 +212,7 @@ pub fn check_write(
         check_change(state, change)?;
     }
     require(basis.is_none() || state.table.exists(), Refusal::NoTable)?;
+    state.table.check_replacing(change, basis)?;
     basis.iter().flat_map(|it| &it.seen).try_for_each(|seen| seen.check(&state.table))?;
     let seen = basis.map_or(0, |basis| basis.version);
     let last = basis.map_or(0, |basis| conflict::last_suspect(change, basis, &state.table));
@@ -241,6 +242,9 @@ fn check_queue(
         let conflict = conflict::check(dependent, read, theirs).map_err(|Unfetched| {
             Obstacle::Fetch(mine.into_iter().chain([theirs]).cloned().collect())
         })?;
+        if mine.is_some_and(|mine| mine.replaces_table()) {
+            return Err(Obstacle::Blocked(entry.undecided()));
+        }
         let redefines = theirs.redefines();
         if conflict.is_some() || redefines || mine.is_some_and(|mine| may_repeat(mine, theirs)) {
             return Err(Obstacle::Blocked(entry.undecided()));
@@ -269,6 +273,7 @@ fn share_a_name(a: &Change, b: &Change) -> bool {
 fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
     let table = &state.table;
     require(change.is_well_formed(), Refusal::Malformed)?;
+    require(change.keeps_kind(table.definition.as_deref()), Refusal::Malformed)?;
     require(change.encloses_rightly(state), Refusal::Malformed)?;
     let is_barred = change.idempotency_key.is_some_and(|key| table.barred.contains(&key));
     require(!is_barred, Refusal::Withdrawn)?;

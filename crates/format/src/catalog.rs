@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use self::turns::{Standing, Turns};
@@ -42,13 +42,16 @@ pub struct Naming {
     /// For a dropped table: it is refused unless the lake has that drop at this time (R22).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dropped_at: Option<Time>,
+    /// For a new table: whether it is a view (R23).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_view: bool,
 }
 
 impl Naming {
     /// One with no retention.
     pub fn new(table: TableId, from: Option<&str>, to: Option<&str>) -> Self {
         let (from, to) = (from.map(Into::into), to.map(Into::into));
-        Self { table, from, to, retention: None, dropped_at: None }
+        Self { table, from, to, retention: None, dropped_at: None, is_view: false }
     }
 }
 
@@ -193,6 +196,9 @@ pub struct NamespaceEdit {
 pub struct Catalog {
     /// The tables.
     pub names: OrdMap<String, TableId>,
+    /// Those of them, and of the dropped ones, that are views.
+    #[serde(default, skip_serializing_if = "OrdSet::is_empty")]
+    pub(crate) views: OrdSet<TableId>,
     /// When they got their names, and which they had before.
     #[serde(default)]
     pub(crate) tenures: Tenures,
@@ -294,8 +300,11 @@ impl Catalog {
             names.iter().filter_map(|name| Some((name.clone(), all.get(name)?.clone()))).collect()
         }
         let tables = select(&self.names, names);
+        let tenures = self.tenures.excerpt(names, tables.values());
+        let held = tables.values().copied().chain(tenures.former_holders());
         Self {
-            tenures: self.tenures.excerpt(names, tables.values()),
+            views: held.filter(|id| self.views.contains(id)).collect(),
+            tenures,
             names: tables,
             pins: select(&self.pins, names),
             horizon: position,
@@ -381,6 +390,7 @@ impl Catalog {
         self.time = *time;
         let Some(naming) = naming else { return };
         self.tenures.note(naming, *time);
+        self.views.extend(naming.is_view.then_some(naming.table));
         if let Some(from) = &naming.from {
             self.names.remove(from);
         }

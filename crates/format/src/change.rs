@@ -256,6 +256,9 @@ pub struct Change {
     /// Makes the change exactly-once for a named writer.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub token: Option<Token>,
+    /// The named writer whose last batch it has the table forget (R24).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub resets: Option<String>,
     /// Who made it, by their own account.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub by: Option<Author>,
@@ -461,6 +464,9 @@ pub struct Commit {
 impl Commit {
     /// It leaves no change by key unresolved up to this version. A restore says which rows are dead.
     pub fn resolves(&self) -> Option<Version> {
+        if self.change.replaces_table() {
+            return Some(self.mark.version);
+        }
         match self.change.operation {
             Operation::Restore(_) => Some(self.mark.version),
             _ => self.change.resolves,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::adoption::Adoption;
-use crate::{ColumnId, DataFile};
+use crate::{ColumnId, DataFile, SqlView};
 
 /// Everything about a table but its name and its rows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,6 +20,12 @@ pub struct Definition {
     /// The last revision that brought back earlier fields.
     #[serde(default)]
     pub reverted_at: u32,
+    /// The last revision that replaced the table, key and partitions included.
+    #[serde(default, skip_serializing_if = "is_first")]
+    pub replaced_at: u32,
+    /// Present if it is a view, which has no rows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub view: Option<Arc<SqlView>>,
     /// The columns, in order.
     pub fields: Vec<Field>,
     /// The next unused id, for fields and partition fields alike. Ids start at 1.
@@ -51,6 +57,11 @@ pub struct Definition {
     pub writer_features: Vec<String>,
 }
 
+#[allow(clippy::trivially_copy_pass_by_ref)]
+fn is_first(revision: &u32) -> bool {
+    *revision == 0
+}
+
 /// The first revision of a table with no columns, and the usual settings.
 impl Default for Definition {
     fn default() -> Self {
@@ -58,6 +69,8 @@ impl Default for Definition {
             revision: 0,
             reads_from_revision: 0,
             reverted_at: 0,
+            replaced_at: 0,
+            view: None,
             fields: Vec::new(),
             next_column: 1,
             former_names: Vec::new(),

@@ -27,10 +27,18 @@ pub const GRANTS: &str = "grants";
 /// A writer feature that a table's log may require: a resolve may be of only some shards.
 pub const SHARDED_RESOLVES: &str = "sharded-resolves";
 
+/// A reader feature of a view, and a writer feature of the log of a lake that has had one (R23).
+pub const VIEWS: &str = "views";
+
+/// A reader feature: the table has been replaced, or one of its writers reset (R24).
+pub const REPLACE: &str = "replace";
+
 /// The features that this release knows. Tables of the first format list those from [`UNDROP`] on,
 /// which in the second format every table has.
 const KNOWN: &[&str] = &[
     UUID,
+    VIEWS,
+    REPLACE,
     ADOPTED_FILES,
     PASSING_WRITES,
     DATED_RESOLVES,

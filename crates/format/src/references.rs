@@ -164,6 +164,7 @@ impl Change {
             lock: _,
             is_row_by_row: _,
             premise: _,
+            resets: _,
         } = self;
         // In the order in which they take effect.
         let sets = [

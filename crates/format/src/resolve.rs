@@ -65,7 +65,7 @@ impl Lag {
     pub(crate) fn after(lag: Option<Self>, change: &Change, mark: Mark) -> Option<Self> {
         let Mark { version, time: since, .. } = mark;
         match (lag, change.resolves) {
-            _ if matches!(change.operation, Operation::Restore(_)) => None,
+            _ if change.starts_over() => None,
             (Some(lag), _) if change.by_key.is_some() => Some(Self { last: version, ..lag }),
             (None, _) if change.by_key.is_some() => {
                 Some(Self { resolved: version.saturating_sub(1), last: version, since })
@@ -95,7 +95,7 @@ impl Change {
         match self.operation {
             Operation::Resolve => Hindsight::Resolves(self.resolves.unwrap_or_default()),
             Operation::Compact => Hindsight::Nothing,
-            Operation::Restore(_) => Hindsight::Lost,
+            _ if self.starts_over() => Hindsight::Lost,
             _ if self.remove.is_empty() => Hindsight::Nothing,
             _ => Hindsight::Lost,
         }

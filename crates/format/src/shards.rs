@@ -135,7 +135,7 @@ impl Table {
     /// Takes in the table's newest commit.
     pub(crate) fn note_resolve(&mut self, change: &Change) {
         let at = self.mark.version;
-        if matches!(change.operation, Operation::Resolve | Operation::Restore(_)) {
+        if change.operation == Operation::Resolve || change.starts_over() {
             let sharded = change.sharded.into_iter().flat_map(|Scope { shards, through }| {
                 let rest = self
                     .last_resolves()

@@ -464,7 +464,10 @@ impl State {
                 self.catalog.grants.apply(edit, self.position, self.time);
             }
             Action::ForgetNames(before) => self.catalog.forget_names(*before),
-            Action::Purged(table) => self.catalog.forget_table(*table),
+            Action::Purged(table) => {
+                self.catalog.forget_table(*table);
+                self.catalog.forget_view(*table);
+            }
         }
     }
 

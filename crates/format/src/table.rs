@@ -27,6 +27,9 @@ pub struct Stream {
     /// The epoch that saved it, which a later claim leaves as it is.
     #[serde(default)]
     pub saved_by: Option<u64>,
+    /// Its batches up to this version no longer count.
+    #[serde(default, skip_serializing_if = "crate::change::is_zero")]
+    pub reset_at: Version,
 }
 
 /// The committed files of one origin.
@@ -54,6 +57,9 @@ pub struct Table {
     /// The last commit that brought the definition of an adoption.
     #[serde(default, skip_serializing_if = "crate::change::is_zero")]
     pub adopted_at: Version,
+    /// The last commit that replaced it.
+    #[serde(default, skip_serializing_if = "crate::change::is_zero")]
+    pub replaced_at: Version,
     /// Whether the last commit dropped it.
     pub dropped: bool,
     /// Whether its last drop was recorded in the second format, and so needs no feature to be undone.
@@ -211,6 +217,10 @@ impl Table {
                 self.adopted_at = version;
             }
         }
+        if change.replaces_table() {
+            self.replaced_at = version;
+        }
+        change.resets.iter().for_each(|writer| self.reset_writer(writer));
         if let Some(token) = &change.token {
             let stream = self.streams.entry(token.name.clone()).or_default();
             stream.epoch = stream.epoch.max(token.epoch);

@@ -73,6 +73,11 @@ impl Tenures {
         }
     }
 
+    /// The tables that have given up a name.
+    pub fn former_holders(&self) -> impl Iterator<Item = TableId> {
+        self.ended.iter().map(|tenure| tenure.table)
+    }
+
     fn since(&self, table: TableId) -> Time {
         self.since.get(&table).copied().unwrap_or_default()
     }

@@ -23,6 +23,8 @@ pub enum Failure {
     ReadOnly,
     #[error("Namespace does not exist: {0}")]
     NoNamespace(String),
+    #[error("View does not exist: {0}")]
+    NoView(String),
     #[error("Namespace already exists: {0}")]
     NamespaceExists(String),
     #[error("Namespace {0} is not empty")]
@@ -75,6 +77,7 @@ impl Failure {
             Self::NoToken | Self::NoJavaToken(_) => (Is::UNAUTHORIZED, "NotAuthorizedException"),
             Self::ReadOnly | Self::NotLocal => (Is::FORBIDDEN, "ForbiddenException"),
             Self::NoNamespace(_) => (Is::NOT_FOUND, "NoSuchNamespaceException"),
+            Self::NoView(_) => (Is::NOT_FOUND, "NoSuchViewException"),
             Self::NotEmpty(_) => (Is::CONFLICT, "NamespaceNotEmptyException"),
             Self::SetAndRemoved(_) => (Is::UNPROCESSABLE_ENTITY, "UnprocessableEntityException"),
             Self::Outdated(_) | Self::Lake(Error::Conflict { .. }) => {

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! routes ─ mirror/   a version of a table as Iceberg's metadata, cached in the bucket
+//!        ├ views/    a view's definition as Iceberg's, and back
 //!        ├ whole/    a query's tables with all of a transaction or none
 //!        ├ duckdb/   the same for DuckDB, which picks its version by the clock
 //!        └ write/    an engine's commit as one of ours
@@ -34,6 +35,7 @@ mod schema;
 mod session;
 mod settings;
 mod show;
+mod views;
 mod whole;
 mod write;
 

@@ -1,15 +1,14 @@
 //! Iceberg's namespaces and table names, over a lake's flat names. No I/O.
 //!
-//! The table `a.b.t` is `t` in the namespace `a.b`, and a name without a dot is in `default`.
 //! After `@`, a table or a namespace says which version is meant.
 
 use chrono::DateTime;
+use ledgerline::namespaces::{join, split};
 use ledgerline::{Error, Target, Time};
 use ledgerline_format::is_valid_name;
 
 use crate::failure::{Failure, Result, invalid};
 
-pub const DEFAULT: &str = "default";
 /// Joins the levels of a namespace in a URL.
 pub const SEPARATOR: &str = "\u{1f}";
 
@@ -64,17 +63,6 @@ impl Namespace {
     }
 }
 
-/// The namespace of a lake's table, and its name there.
-pub fn split(table: &str) -> (Vec<&str>, &str) {
-    let is_qualified = |(namespace, name): &(&str, &str)| {
-        *namespace != DEFAULT && !name.is_empty() && namespace.split('.').all(is_valid_name)
-    };
-    match table.rsplit_once('.').filter(is_qualified) {
-        Some((namespace, name)) => (namespace.split('.').collect(), name),
-        None => (vec![DEFAULT], table),
-    }
-}
-
 /// A table as an engine names it.
 #[derive(Clone, Debug)]
 pub struct TableName {
@@ -86,13 +74,9 @@ pub struct TableName {
 impl TableName {
     pub fn parse(namespace: &str, table: &str) -> Result<Self> {
         let (namespace, (table, when)) = (Namespace::parse(namespace)?, split_when(table)?);
-        let name = match namespace.levels == [DEFAULT] {
-            true => table.to_owned(),
-            false => format!("{}.{table}", namespace.levels.join(".")),
-        };
-        if !is_valid_name(&name) || namespace.member(&name) != Some(table) {
-            return Err(Error::NotFound(format!("no table can be named {table:?}")).into());
-        }
+        let name = join(&namespace.levels, table);
+        let name =
+            name.ok_or_else(|| Error::NotFound(format!("no table can be named {table:?}")))?;
         Ok(Self { name, when: if when == NOW { namespace.when } else { when } })
     }
 

@@ -45,7 +45,10 @@ impl Catalog {
         };
         layouts.extend(table, load.version, written.clone()).await?;
         let mut earlier = layouts.distinct.iter().take_while(|it| it.revision < load.revision);
-        let is_in_doubt = earlier.any(|read| are_misplaced(&read.fields, &written.fields));
+        let is_in_doubt = earlier.any(|read| {
+            let is_replaced = read.revision < written.replaced_at;
+            are_misplaced(&read.fields, &written.fields, is_replaced)
+        });
         self.layouts.lock().put(key, layouts);
         Ok(is_in_doubt)
     }
@@ -95,24 +98,25 @@ async fn definition_at(table: &Table, version: Version) -> Result<Arc<Definition
 }
 
 /// Whether a position means another field. Spark itself refuses too many values, or too few.
-fn are_misplaced(read: &[Field], written: &[Field]) -> bool {
+/// A replace gives every field a new id, so across one only the names tell.
+fn are_misplaced(read: &[Field], written: &[Field], by_name: bool) -> bool {
     let is_misplaced = |(was, is): (&Field, &Field)| {
-        was.id != is.id
+        (if by_name { was.name != is.name } else { was.id != is.id })
             || was.name != is.name && written.iter().any(|other| other.name == was.name)
-            || holds_misplaced(&was.kind, &is.kind)
+            || holds_misplaced(&was.kind, &is.kind, by_name)
     };
     read.len() == written.len() && read.iter().zip(written).any(is_misplaced)
 }
 
-fn holds_misplaced(read: &Type, written: &Type) -> bool {
+fn holds_misplaced(read: &Type, written: &Type, by_name: bool) -> bool {
     match (read, written) {
-        (Type::Struct(read), Type::Struct(written)) => are_misplaced(read, written),
+        (Type::Struct(read), Type::Struct(written)) => are_misplaced(read, written, by_name),
         (Type::List(was), Type::List(is)) | (Type::FixedList(was, _), Type::FixedList(is, _)) => {
-            holds_misplaced(&was.kind, &is.kind)
+            holds_misplaced(&was.kind, &is.kind, by_name)
         }
         (Type::Map { key, value }, Type::Map { key: new_key, value: new_value }) => {
-            holds_misplaced(&key.kind, &new_key.kind)
-                || holds_misplaced(&value.kind, &new_value.kind)
+            holds_misplaced(&key.kind, &new_key.kind, by_name)
+                || holds_misplaced(&value.kind, &new_value.kind, by_name)
         }
         _ => false,
     }

@@ -28,7 +28,7 @@ use crate::names::{NOW, Namespace, SEPARATOR, TableName};
 use crate::old_spark::steer;
 use crate::properties::Properties;
 use crate::write::protocol::{CommitTable, CreateTable, Identifier};
-use crate::{Catalog, settings};
+use crate::{Catalog, settings, views};
 
 /// Requests name manifests and hold no lists of files, so only a wide schema is long.
 const LONGEST_BODY_BYTES: usize = 4 << 20;
@@ -61,7 +61,7 @@ const READS: [&str; 2] = [REPORT_ROUTE, TOKEN_ROUTE];
 
 type Shared = State<Arc<Catalog>>;
 type TablePath = Path<(String, String)>;
-type Body<T> = Result<Json<T>, JsonRejection>;
+pub type Body<T> = Result<Json<T>, JsonRejection>;
 type Timings = Family<[(&'static str, String); 3], Histogram, fn() -> Histogram>;
 
 pub fn router(catalog: Catalog, tokens: Tokens) -> Router {
@@ -83,6 +83,7 @@ pub fn router(catalog: Catalog, tokens: Tokens) -> Router {
         .route("/v1/tables/rename", post(rename_table))
         .route("/v1/transactions/commit", post(commit_tables))
         .route(TOKEN_ROUTE, post(name_query))
+        .merge(views::routes())
         .route_layer(middleware::from_fn_with_state(catalog.clone(), misses::guard))
         .fallback(async || unsupported("this catalog has no such endpoint"))
         .layer(middleware::from_fn_with_state((tokens, timings), admit))
@@ -125,7 +126,7 @@ async fn health(State(catalog): Shared) -> (StatusCode, &'static str) {
     ledgerline_serve::health_by(catalog.lake.logs().lake().recent(Duration::from_secs(1))).await
 }
 
-fn read<T>(body: Body<T>) -> Result<T> {
+pub fn read<T>(body: Body<T>) -> Result<T> {
     body.map(|Json(body)| body).map_err(|rejection| invalid(rejection.body_text()))
 }
 
@@ -134,7 +135,7 @@ async fn config(State(catalog): Shared, headers: HeaderMap) -> Result<Json<Value
         (settings::check_connecting(&headers)?, catalog.lake.logs().objects());
     overrides.extend(Client::overrides(&headers, objects.env().random(), objects.now()));
     let reports = (Library::of(&headers) == Library::Java).then_some(REPORT_ENDPOINT);
-    let endpoints = Vec::from_iter(ENDPOINTS.into_iter().chain(reports));
+    let endpoints = Vec::from_iter(ENDPOINTS.into_iter().chain(views::ENDPOINTS).chain(reports));
     Ok(Json(json!({"defaults": {}, "overrides": overrides, "endpoints": endpoints})))
 }
 
@@ -339,9 +340,9 @@ async fn drop_table(State(catalog): Shared, Path(path): TablePath) -> Result<Sta
 }
 
 #[derive(Deserialize)]
-struct Rename {
-    source: Identifier,
-    destination: Identifier,
+pub struct Rename {
+    pub source: Identifier,
+    pub destination: Identifier,
 }
 
 async fn rename_table(State(catalog): Shared, body: Body<Rename>) -> Result<StatusCode> {

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::mem::discriminant;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field as ArrowField, TimeUnit as ArrowUnit};
+use arrow::datatypes::{
+    DataType, Field as ArrowField, Schema as ArrowSchema, TimeUnit as ArrowUnit,
+};
 use itertools::Itertools;
 use ledgerline_data::uuids;
 use ledgerline_format::{ColumnId, Definition, Field, TimeUnit, Type, Value};
@@ -71,6 +73,15 @@ impl Schema {
         let key = Some(definition.key.clone()).filter(|key| key.iter().copied().all(is_required));
         let identifier_field_ids = key.unwrap_or_default();
         Ok(Self { schema_id: definition.revision, fields, identifier_field_ids })
+    }
+
+    pub fn to_arrow(&self) -> Result<ArrowSchema> {
+        Ok(ArrowSchema::new(self.fields.iter().map(Column::to_arrow).collect::<Result<Vec<_>>>()?))
+    }
+
+    /// The ids of all its fields, in an order that depends only on their places.
+    pub fn ids(&self) -> Vec<ColumnId> {
+        self.fields.iter().flat_map(|column| column.kind.ids(column.id)).collect()
     }
 
     /// The name of a top-level column.
@@ -169,6 +180,18 @@ impl Kind {
             }
         };
         Ok(Self::Primitive(name.to_owned()))
+    }
+
+    fn ids(&self, own: ColumnId) -> Vec<ColumnId> {
+        let within = match self {
+            Self::Struct { fields } => fields.iter().flat_map(|it| it.kind.ids(it.id)).collect(),
+            Self::List { element_id, element, .. } => element.ids(*element_id),
+            Self::Map { key_id, key, value_id, value, .. } => {
+                [key.ids(*key_id), value.ids(*value_id)].concat()
+            }
+            Self::Primitive(_) => Vec::new(),
+        };
+        [vec![own], within].concat()
     }
 
     fn to_field(&self, name: &str, required: bool) -> Result<ArrowField> {

@@ -2,7 +2,7 @@
 
 use axum::http::HeaderMap;
 use bytes::Bytes;
-use ledgerline::{TableId, TableView, Time, Version};
+use ledgerline::{Kind, TableId, TableView, Time, Version};
 use serde_json::{Value, json};
 
 use crate::client::{Client, Handle, Library, needs_history};
@@ -73,6 +73,7 @@ impl Catalog {
             When::At(target) => {
                 let view = lake.writer().view_named(name, *target).await;
                 let view = view.map_err(|error| Failure::from(error).about(name))?;
+                view.definition.kind().require(Kind::Table, name)?;
                 Ok(TableView::new(lake.table_by_id(view.table, name), view))
             }
             When::Pinned(pin) => {

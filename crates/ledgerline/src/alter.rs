@@ -67,6 +67,7 @@ impl Table {
         let redefines = change.definition.is_some();
         // A writer may do some upkeep in passing, which is no part of its own work.
         let note = self.lake.note().filter(|_| change.operation != Operation::Resolve);
+        let note = note.or_else(|| change.note.clone());
         let change = Some(Arc::new(Change { token: self.token.clone(), note, ..change }));
         let edit = Edit { table: self.id, name: self.name().to_owned(), change, basis };
         let result = self.lake.writer().commit(vec![edit]).await;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::stage::Stager;
 use crate::{
     Commit, Definition, Lake, Result, Rows, Staged, Table, TableId, TableOptions, TableView,
-    invalid,
+    Version, invalid,
 };
 
 /// A table with the columns that it had when a job was planned.
@@ -23,6 +23,8 @@ use crate::{
 pub struct Destination {
     table: Table,
     shape: Shape,
+    /// The version that it is to replace, if its definition is not saved yet.
+    replaces: Option<Version>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -30,6 +32,8 @@ struct Sendable {
     table: TableId,
     name: String,
     definition: Arc<Definition>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    replaces: Option<Version>,
 }
 
 codec::kinds!(b'd' => Sendable);
@@ -38,7 +42,7 @@ impl Table {
     /// The table with its latest columns, for a job's workers to stage rows for.
     pub async fn destination(&self) -> Result<Destination> {
         let shape = Shape::new(self.lake.writer().latest_definition(self.id).await?);
-        Ok(Destination { table: self.clone(), shape })
+        Ok(Destination { table: self.clone(), shape, replaces: None })
     }
 
     /// Uploads what [`Self::apply`] would save. [`Self::commit`] takes it, once and from any process.
@@ -64,14 +68,14 @@ impl Lake {
         let definition = define(schema, options)?;
         self.require_free(name).await?;
         let table = self.table_by_id(self.writer().reserve_table(definition.grace).await?, name);
-        Ok(Destination { table, shape: Shape::new(Arc::new(definition)) })
+        Ok(Destination { table, shape: Shape::new(Arc::new(definition)), replaces: None })
     }
 }
 
 impl TableView {
     /// Its table with the columns of this version. Makes no request.
     pub fn destination(&self) -> Destination {
-        Destination { table: self.table().clone(), shape: self.shape().clone() }
+        Destination { table: self.table().clone(), shape: self.shape().clone(), replaces: None }
     }
 
     /// The same rows, for a job that was planned with other columns and reads those named.
@@ -91,6 +95,16 @@ impl TableView {
 }
 
 impl Destination {
+    pub(crate) fn replacing(old: &TableView, next: Definition) -> Self {
+        let (table, shape) = (old.table().clone(), Shape::new(Arc::new(next)));
+        Self { table, shape, replaces: Some(old.version()) }
+    }
+
+    /// Saves a table that was [reserved](Lake::reserve_or_replace), with these rows and no others.
+    pub async fn fill(&self, rows: impl Into<Rows>) -> Result<Commit> {
+        self.create_with(self.stage(rows).await?.files).await
+    }
+
     /// Its table.
     pub fn table(&self) -> &Table {
         &self.table
@@ -131,6 +145,10 @@ impl Destination {
     }
 
     pub(crate) async fn create_with(&self, files: Vec<DataFile>) -> Result<Commit> {
+        if let Some(since) = self.replaces {
+            let next = self.definition().clone();
+            return self.table.commit_replacement(since, next, files.into()).await;
+        }
         let (Table { lake, id, name, .. }, definition) =
             (&self.table, (**self.definition()).clone());
         let rows_added = files.iter().map(|file| file.rows).sum();
@@ -179,13 +197,14 @@ impl Destination {
     /// A form to send to workers. It holds no address and no credentials.
     pub fn to_bytes(&self) -> Bytes {
         let (table, name) = (self.table.id, self.table.name().to_owned());
-        codec::encode(&Sendable { table, name, definition: self.definition().clone() })
+        let (definition, replaces) = (self.definition().clone(), self.replaces);
+        codec::encode(&Sendable { table, name, definition, replaces })
     }
 
     /// Reads what [`Self::to_bytes`] gave. Makes no request.
     pub fn from_bytes(lake: &Lake, bytes: &[u8]) -> Result<Self> {
-        let Sendable { table, name, definition } = codec::decode(bytes)
+        let Sendable { table, name, definition, replaces } = codec::decode(bytes)
             .map_err(|error| invalid(format!("this is no destination: {error}")))?;
-        Ok(Self { table: lake.table_by_id(table, &name), shape: Shape::new(definition) })
+        Ok(Self { table: lake.table_by_id(table, &name), shape: Shape::new(definition), replaces })
     }
 }

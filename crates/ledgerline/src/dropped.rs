@@ -5,7 +5,7 @@ use ledgerline_commit::not_dropped;
 use ledgerline_format::{Basis, Catalog, Definition, Filter, layout};
 use serde::Serialize;
 
-use crate::{Error, Lake, Result, Table, TableId, Time, Version};
+use crate::{Error, Kind, Lake, Result, Table, TableId, Time, Version};
 
 const TABLES_AT_ONCE: usize = 32;
 
@@ -17,6 +17,8 @@ pub struct DroppedTable {
     /// What tells it from those.
     #[serde(serialize_with = "crate::history::as_text")]
     pub id: TableId,
+    /// Whether it is a table or a view.
+    pub kind: Kind,
     /// When it was dropped.
     pub timestamp: Time,
     /// When its retention is over, and cleanup may purge it.
@@ -50,13 +52,26 @@ impl Lake {
     /// Brings back the table that was last dropped with this name, or else the one with this id, with
     /// its history, its pins and its writers' places. It takes the name `to`, or else its last one.
     pub async fn undrop_table(&self, name: &str, to: Option<&str>) -> Result<Table> {
+        let (id, name) = self.undrop(Some(Kind::Table), name, to).await?;
+        Ok(self.table_by_id(id, &name))
+    }
+
+    /// The same for a table or a view, of this kind or of either. Gives its id and its name.
+    pub async fn undrop(
+        &self,
+        kind: Option<Kind>,
+        name: &str,
+        to: Option<&str>,
+    ) -> Result<(TableId, String)> {
         let catalog = &self.logs().lake().refresh().await?.state.catalog;
-        let by_name = catalog.dropped_tables().find(|(_, last)| *last == name);
-        let by_id = || catalog.dropped_tables().find(|(id, _)| id.to_string() == name);
+        let is_meant = |(id, _): &(TableId, &str)| kind.is_none_or(|it| it == catalog.kind_of(*id));
+        let dropped = || catalog.dropped_tables().filter(is_meant);
+        let by_name = dropped().find(|(_, last)| *last == name);
+        let by_id = || dropped().find(|(id, _)| id.to_string() == name);
         let (id, last) = by_name.or_else(by_id).ok_or_else(|| not_dropped(name))?;
         let name = to.unwrap_or(last);
         self.writer().undrop_table(id, name, self.first_rows(Vec::new())).await?;
-        Ok(self.table_by_id(id, name))
+        Ok((id, name.to_owned()))
     }
 
     /// None if it has been brought back meanwhile, or can no longer be.
@@ -85,6 +100,6 @@ impl Lake {
             Err(error) => return Err(error),
         };
         let (name, expires) = (name.to_owned(), timestamp + retention);
-        Ok(Some(DroppedTable { name, id, timestamp, expires, damage }))
+        Ok(Some(DroppedTable { name, id, kind: catalog.kind_of(id), timestamp, expires, damage }))
     }
 }

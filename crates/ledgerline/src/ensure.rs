@@ -4,7 +4,7 @@ use arrow::datatypes::Schema;
 use ledgerline_data::{define, misfit};
 use ledgerline_format::Field;
 
-use crate::{Definition, Error, Lake, Result, Settings, Table, TableOptions};
+use crate::{Definition, Error, Kind, Lake, Result, Settings, Table, TableOptions};
 
 /// Each try after the second needs another process to have dropped the table again.
 const TRIES: usize = 8;
@@ -28,7 +28,8 @@ impl Lake {
                 found => return found,
             }
             match self.create_table(name, schema, options).await {
-                Err(Error::AlreadyExists(_)) => {}
+                Err(Error::AlreadyExists(_))
+                    if !matches!(self.writer().holder(name).await, Ok((_, Kind::View))) => {}
                 created => return created,
             }
         }

@@ -21,7 +21,7 @@ use crate::compact::Budget;
 use crate::notes::{this_host, this_user};
 use crate::outside::Outside;
 use crate::transaction::{Habits, RecentTables};
-use crate::{Commit, CommitId, Error, Result, Rows, Table, TableId, TableOptions, Via};
+use crate::{Commit, CommitId, Error, Kind, Result, Rows, Table, TableId, TableOptions, Via};
 
 /// As good as for ever, and still safe to add to a clock.
 const LONGEST_TIMEOUT: Duration = Duration::from_hours(24 * 365);
@@ -375,13 +375,12 @@ impl Lake {
         options: &TableOptions,
         rows: impl Into<Rows>,
     ) -> Result<Commit> {
-        let destination = self.reserve_table(name, schema, options).await?;
-        destination.create_with(destination.stage(rows).await?.files).await
+        self.reserve_table(name, schema, options).await?.fill(rows).await
     }
 
-    /// Fails if a table has this name now, which spares the work of filling another.
+    /// Fails if a table or a view has this name now, which spares the work of filling another.
     pub async fn require_free(&self, name: &str) -> Result<()> {
-        match self.table(name).await {
+        match self.writer().holder(name).await {
             Ok(_) => Err(Error::AlreadyExists(format!("the name {name:?} is in use"))),
             Err(Error::NotFound(_)) => Ok(()),
             Err(error) => Err(error),
@@ -408,6 +407,13 @@ impl Lake {
 
     /// All the tables, by name.
     pub async fn tables(&self) -> Result<Vec<Table>> {
+        let head = self.logs().lake().refresh().await?;
+        let tables = head.state.catalog.named(Kind::Table);
+        Ok(tables.map(|(name, id)| self.table_by_id(*id, name)).collect())
+    }
+
+    /// The same with a handle on the log of each view too, which is good only for upkeep.
+    pub async fn tables_and_views(&self) -> Result<Vec<Table>> {
         let head = self.logs().lake().refresh().await?;
         Ok(head.state.catalog.names.iter().map(|(name, id)| self.table_by_id(*id, name)).collect())
     }

@@ -46,10 +46,12 @@ mod index;
 mod input;
 mod lake;
 mod located;
+pub mod namespaces;
 mod notes;
 pub mod outside;
 mod pins;
 mod reading;
+mod replace;
 mod resolve;
 mod restore;
 mod scan;
@@ -58,6 +60,7 @@ mod settings;
 mod simple;
 mod snapshot;
 mod split;
+mod sql_views;
 mod stage;
 mod statement;
 mod subscribe;
@@ -100,8 +103,8 @@ pub use ledgerline_data::{
 pub use ledgerline_format::conflict::Reason;
 pub use ledgerline_format::note::Note;
 pub use ledgerline_format::{
-    Bounds, CommitId, Definition, Error, Filter, Isolation, LiveFile, Move, NotRedone, Offsets,
-    Operation, Result, TableId, Time, Token, Version,
+    Bounds, CommitId, Definition, Error, Filter, Isolation, Kind, LiveFile, Move, NotRedone,
+    Offsets, Operation, Result, SqlView, TableId, Time, Token, Version,
 };
 pub use ledgerline_health::{self as health, Status};
 pub use ledgerline_log::Target;
@@ -117,6 +120,7 @@ pub use settings::{Settings, parse_span};
 pub use simple::{Comparison, Where};
 pub use snapshot::Snapshot;
 pub use split::Split;
+pub use sql_views::NamedView;
 pub use stage::Staged;
 pub use statement::{Alone, Extent, Run, Statement};
 pub use subscribe::{SubscribeOptions, Subscription};

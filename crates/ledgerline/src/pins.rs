@@ -8,7 +8,7 @@ use ledgerline_cleanup as cleanup;
 use ledgerline_format::NamedPin;
 use serde::Serialize;
 
-use crate::{Error, Lake, Result, Snapshot, TableView, Time, Version};
+use crate::{Error, Lake, Result, Snapshot, Time, Version};
 
 const TABLES_AT_ONCE: usize = 64;
 
@@ -34,6 +34,8 @@ impl Snapshot {
     /// Keeps these versions readable and restorable for `lifetime`, even if a table is dropped.
     pub async fn pin(&self, name: &str, lifetime: Duration) -> Result<Pin> {
         let views = self.tables.iter().map(|(name, table)| (name.clone(), table.view.clone()));
+        let views =
+            views.chain(self.sql_views.iter().map(|(name, it)| (name.clone(), it.view.clone())));
         let pin = cleanup::pin(self.lake.writer(), name, &views.collect(), lifetime).await?;
         Ok(Pin::new(name.to_owned(), pin))
     }
@@ -79,10 +81,8 @@ impl Lake {
         tables.retain(|name, _| names.is_none_or(|names| names.contains(name)));
         let views = stream::iter(tables).map(|(name, (id, version))| async move {
             let view = cleanup::view_of_pin(self.logs(), named, id, version).await?;
-            let view = TableView::new(self.table_by_id(id, &name), view);
             Result::<_>::Ok((name, view))
         });
-        let tables = views.buffer_unordered(TABLES_AT_ONCE).try_collect().await?;
-        Ok(Snapshot { lake: self.clone(), tables })
+        Ok(self.snapshot_of(views.buffer_unordered(TABLES_AT_ONCE).try_collect().await?))
     }
 }

@@ -50,6 +50,9 @@ impl Table {
     fn restore_own<'a>(&'a self, then: &'a TableView) -> BoxFuture<'a, Result<Commit>> {
         Box::pin(async move {
             let (mut now, mut wanted) = futures::try_join!(self.latest(), Contents::of(then))?;
+            if is_across_a_replace(then, &now.0) {
+                self.require_no_places().await?;
+            }
             // It replaces the rows of this first look. What is appended later outlives it.
             let (rows_added, rows_removed) = (wanted.rows(), Some(now.1.rows()));
             // A restore resolves: the rows that are superseded at its target are dead after it.
@@ -154,7 +157,7 @@ impl Restore {
     fn new(then: &TableView, now: &TableView) -> Result<Self> {
         let operation = Operation::Restore(then.version());
         let mut change = Change { operation, replaces: Some(Filter::ALL), ..Change::default() };
-        if !then.definition().reads_like(now.definition()) {
+        if is_across_a_replace(then, now) || !then.definition().reads_like(now.definition()) {
             let revert = |next: &mut _| {
                 evolve::revert(next, then.definition());
                 Ok(())
@@ -249,6 +252,10 @@ impl Contents {
         let stored: u64 = self.files.iter().map(|live| live.file.rows).sum();
         stored.saturating_sub(self.dead.union_len(&self.superseded))
     }
+}
+
+fn is_across_a_replace(then: &TableView, now: &TableView) -> bool {
+    then.definition().replaced_at != now.definition().replaced_at
 }
 
 fn ids(files: &[LiveFile]) -> IdSet {

@@ -77,6 +77,7 @@ impl TableView {
         predicate: Option<Predicate>,
         keys: Option<Arc<Keys>>,
     ) -> Result<Scan> {
+        self.definition().kind().require(crate::Kind::Table, self.table().name())?;
         let columns = columns.unwrap_or_else(|| self.shape().names());
         let mut reader = Reader::new(self.shape(), &columns, predicate.as_ref())?;
         let mut filter = filter_of(predicate.as_ref());

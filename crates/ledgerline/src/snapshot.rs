@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use ledgerline_format::is_valid_name;
 use ledgerline_log::{Cut, View};
 
-use crate::{Error, Lake, NoBarrier, Result, Table, TableView, Time, Version, invalid};
+use crate::{
+    Error, Kind, Lake, NamedView, NoBarrier, Result, Table, TableView, Time, Version, invalid,
+};
 
 /// One version of each of several tables. A transaction is in all of them or in none,
 /// and no commit is in it without those that came before.
@@ -13,6 +15,7 @@ use crate::{Error, Lake, NoBarrier, Result, Table, TableView, Time, Version, inv
 pub struct Snapshot {
     pub(crate) lake: Lake,
     pub(crate) tables: BTreeMap<String, TableView>,
+    pub(crate) sql_views: BTreeMap<String, NamedView>,
 }
 
 impl Lake {
@@ -44,12 +47,18 @@ impl Lake {
         Ok((self.snapshot_of(views), why))
     }
 
-    fn snapshot_of(&self, views: BTreeMap<String, View>) -> Snapshot {
-        let named = |(name, view): (String, View)| {
-            let view = TableView::new(self.table_by_id(view.table, &name), view);
-            (name, view)
-        };
-        Snapshot { lake: self.clone(), tables: views.into_iter().map(named).collect() }
+    pub(crate) fn snapshot_of(&self, views: BTreeMap<String, View>) -> Snapshot {
+        let (mut tables, mut sql_views) = (BTreeMap::new(), BTreeMap::new());
+        for (name, view) in views {
+            match NamedView::of(&name, view) {
+                Ok(view) => drop(sql_views.insert(name, view)),
+                Err(view) => {
+                    let view = TableView::new(self.table_by_id(view.table, &name), *view);
+                    tables.insert(name, view);
+                }
+            }
+        }
+        Snapshot { lake: self.clone(), tables, sql_views }
     }
 
     /// A guess at the views of such a snapshot, if this handle has seen all the tables lie quiet.
@@ -57,7 +66,8 @@ impl Lake {
     pub async fn likely_views(&self, names: &[String]) -> Option<Vec<TableView>> {
         let mut views = Vec::new();
         for name in names {
-            let view = self.logs().likely_view(name).await?;
+            let view =
+                self.logs().likely_view(name).await.filter(|it| it.definition.view.is_none())?;
             views.push(TableView::new(self.table_by_id(view.table, name), view));
         }
         Some(views)
@@ -83,6 +93,11 @@ impl Snapshot {
         &self.tables
     }
 
+    /// Its views of SQL, by name.
+    pub fn sql_views(&self) -> &BTreeMap<String, NamedView> {
+        &self.sql_views
+    }
+
     /// The version of each table.
     pub fn versions(&self) -> BTreeMap<String, Version> {
         self.tables.iter().map(|(name, view)| (name.clone(), view.version())).collect()
@@ -90,7 +105,9 @@ impl Snapshot {
 
     /// One of its tables.
     pub fn table(&self, name: &str) -> Result<&TableView> {
-        let missing = || Error::NotFound(format!("this snapshot holds no table named {name:?}"));
-        self.tables.get(name).ok_or_else(missing)
+        self.tables.get(name).ok_or_else(|| match self.sql_views.contains_key(name) {
+            true => Kind::View.mistaken(name),
+            false => Error::NotFound(format!("this snapshot holds no table named {name:?}")),
+        })
     }
 }

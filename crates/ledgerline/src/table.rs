@@ -13,7 +13,7 @@ use crate::cached::Retained;
 use crate::draft::{self, Draft, Keyed};
 use crate::stage::Stager;
 use crate::{
-    CommitId, Definition, Error, Expression, Lake, Result, Rows, Scan, ScanOptions, Staged,
+    CommitId, Definition, Error, Expression, Kind, Lake, Result, Rows, Scan, ScanOptions, Staged,
     TableId, TableView, Target, Time, Token, Version,
 };
 
@@ -104,6 +104,9 @@ impl Table {
     /// At a time when another table had the name that this one was opened by, it is that table.
     pub async fn view(&self, target: Target) -> Result<TableView> {
         let view = self.lake.writer().view_opened_as(self.id, &self.name, target).await?;
+        if view.table != self.id {
+            view.definition.kind().require(Kind::Table, &self.name)?;
+        }
         Ok(TableView::new(Self { id: view.table, retained: None, ..self.clone() }, view))
     }
 
@@ -188,7 +191,7 @@ impl Table {
     async fn change_by_key(&self, how: Keyed<'_>, rows: Rows) -> Result<Commit> {
         let change = |rows| async move {
             let mut draft = Draft::alone(self);
-            draft.change_by_key(how, rows, self.since).await?;
+            self.minding_the_key(draft.change_by_key(how, rows, self.since)).await?;
             draft::commit_one(draft).await
         };
         self.or_repeat(rows.write(change).await).await

@@ -112,7 +112,7 @@ impl Lake {
         for (done, table) in (1..).zip(&tables) {
             match table.verify().await {
                 Err(Error::NotFound(_))
-                    if !self.tables().await?.iter().any(|it| it.id == table.id) => {}
+                    if !self.tables_and_views().await?.iter().any(|it| it.id == table.id) => {}
                 checked => verified += checked?,
             }
             progress(done, tables.len() as u64);

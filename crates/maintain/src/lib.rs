@@ -171,7 +171,7 @@ impl Maintainer {
     /// A table that fails does not hold up the others. The first error comes back at the end.
     pub async fn once(&self, progress: impl Fn(u64, u64)) -> Result<MaintainReport> {
         index::make_room(&self.0.lake);
-        let tables = self.0.lake.tables().await?;
+        let tables = self.0.lake.tables_and_views().await?;
         self.0.lake.writer().require_writable_lake().await?;
         let (total, mut done, mut failures) =
             (tables.len() as u64, 0, Failures::new(VISITS_AT_ONCE));

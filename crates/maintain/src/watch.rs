@@ -57,7 +57,7 @@ impl Watch {
     /// The lake's tables.
     pub async fn tables(&self) -> Result<Vec<Table>> {
         let shared = &self.maintainer.0;
-        let tables = shared.lake.tables().await?;
+        let tables = shared.lake.tables_and_views().await?;
         *shared.last_contact.lock() = Some(Instant::now());
         shared.places.report.lock().tables = tables.len() as u64;
         Ok(tables)

@@ -13,7 +13,9 @@ impl Repair {
         let lake = self.logs.lake().refresh().await?;
         let (mut state, mut records) = (lake.state.clone(), Vec::new());
         let mut displaced = Vec::new();
-        for (time, Naming { table, to, retention, .. }, txn) in self.lost_namings(&state).await? {
+        for (time, Naming { table, to, retention, is_view, .. }, txn) in
+            self.lost_namings(&state).await?
+        {
             let catalog = &state.catalog;
             let from = catalog.name_of(table).map(str::to_owned);
             displaced.retain(|it| *it != table);
@@ -26,7 +28,7 @@ impl Repair {
             };
             // A reader may have closed the time that it had (R14).
             let time = time.max(state.complete_to().next());
-            let naming = Some(Naming { table, from, to, retention, dropped_at: None });
+            let naming = Some(Naming { table, from, to, retention, dropped_at: None, is_view });
             let (position, ruling) = (state.position + 1, Ruling::commit(time, naming));
             let record = Record::Verdict(Verdict { txn, position, ruling }, Arc::default());
             state.record(&record, &mut Vec::<Commit>::new());
@@ -39,7 +41,7 @@ impl Repair {
         // Only a rename tells a table's own log of its new name.
         for table in displaced {
             let (from, to) = (format!("recovering_{table}"), format!("recovered_{table}"));
-            self.writer.rename_table(&from, &to).await?;
+            self.writer.rename(state.catalog.kind_of(table), &from, &to).await?;
         }
         self.report_names(&lake.state.catalog, &state.catalog);
         Ok(())
@@ -58,10 +60,13 @@ impl Repair {
             }
             let is_lost = |note: &Verdict| naming_in(note).is_some_and(|(time, ..)| time > known);
             let notes = self.commit_notes(table, is_lost).await?;
-            lost.extend(notes.iter().filter_map(naming_in));
+            // Only the naming of a creation says so, and that one may have been trimmed.
+            let is_view = own.definition.as_ref().is_some_and(|it| it.view.is_some());
+            let noted = notes.iter().filter_map(naming_in);
+            lost.extend(noted.map(|(time, it, txn)| (time, Naming { is_view, ..it }, txn)));
             if notes.is_empty() {
                 // The note has been trimmed, but the table's state has its effect.
-                let naming = Naming::new(table, None, own.name.as_deref());
+                let naming = Naming { is_view, ..Naming::new(table, None, own.name.as_deref()) };
                 lost.push((own.named_at, naming, self.writer.new_txn()));
             }
         }

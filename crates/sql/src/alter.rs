@@ -10,7 +10,7 @@ use ledgerline_data::uuids::marked;
 
 use crate::create::{Setting, stored_type};
 use crate::engine::Engine;
-use crate::statement::plain_name;
+use crate::relations::lake_name;
 use crate::{refuse, unsupported};
 
 #[derive(Debug)]
@@ -45,11 +45,11 @@ impl Alter {
         let what = match &alter.operations[..] {
             [AlterTableOperation::RenameTable { table_name }] => {
                 let (RenameTableNameKind::To(name) | RenameTableNameKind::As(name)) = table_name;
-                What::Rename(plain_name(name)?)
+                What::Rename(lake_name(name)?)
             }
             operations => What::Redefine(operations.iter().map(Step::new).collect::<Result<_>>()?),
         };
-        Ok(Self { table: plain_name(&alter.name)?, if_exists: alter.if_exists, what })
+        Ok(Self { table: lake_name(&alter.name)?, if_exists: alter.if_exists, what })
     }
 
     pub async fn run(self, lake: &Lake, engine: &Engine) -> Result<()> {

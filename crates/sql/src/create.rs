@@ -8,23 +8,26 @@ use datafusion::sql::sqlparser::ast::{
     self, CastKind, ColumnDef, ColumnOption, CreateTable, CreateTableOptions, Expr, SqlOption,
     TableConstraint,
 };
-use ledgerline::{Error, Isolation, Lake, Result, TableOptions};
+use ledgerline::{Destination, Error, Isolation, Lake, Result, TableOptions, TableView};
+use ledgerline_data::Shape;
 use ledgerline_data::extension::json_as_text;
 use ledgerline_data::uuids::marked;
-use ledgerline_data::{Shape, define};
 
 use crate::engine::{Engine, select};
 use crate::insert::fitted;
 use crate::primary_key::with_distinct_keys;
-use crate::statement::plain_name;
+use crate::relations::lake_name;
 use crate::{invalid, refuse, unsupported};
 
 #[derive(Debug)]
 pub struct Create {
     name: String,
     if_not_exists: bool,
+    may_replace: bool,
     columns: Vec<ColumnDef>,
-    options: TableOptions,
+    key: Vec<String>,
+    partition_by: Vec<String>,
+    settings: Vec<Setting>,
     query: Option<Box<ast::Query>>,
 }
 
@@ -32,6 +35,7 @@ impl Create {
     pub fn new(create: CreateTable) -> Result<Self> {
         let understood = CreateTableBuilder::new(create.name.clone())
             .if_not_exists(create.if_not_exists)
+            .or_replace(create.or_replace && !create.if_not_exists)
             .columns(create.columns.clone())
             .constraints(create.constraints.clone())
             .partition_by(create.partition_by.clone())
@@ -46,23 +50,19 @@ impl Create {
             Some(Expr::Nested(part)) => vec![unquoted(part)],
             Some(part) => vec![unquoted(part)],
         };
-        let mut options = TableOptions { partition_by, key: key(&create)?, ..Default::default() };
-        match &create.table_options {
-            CreateTableOptions::None => {}
-            CreateTableOptions::With(settings) => {
-                for setting in settings {
-                    match Setting::new(setting)? {
-                        Setting::Retention(span) => options.retention = span,
-                        Setting::Grace(span) => options.grace = span,
-                        Setting::Isolation(isolation) => options.isolation = isolation,
-                        Setting::Property(key, value) => _ = options.properties.insert(key, value),
-                    }
-                }
-            }
+        let settings = match &create.table_options {
+            CreateTableOptions::None => Vec::new(),
+            CreateTableOptions::With(all) => all.iter().map(Setting::new).collect::<Result<_>>()?,
             other => return Err(unsupported(other)),
-        }
-        let CreateTable { name, if_not_exists, columns, query, .. } = create;
-        Ok(Self { name: plain_name(&name)?, if_not_exists, columns, options, query })
+        };
+        let (name, key) = (lake_name(&create.name)?, key(&create)?);
+        let CreateTable { if_not_exists, or_replace: may_replace, columns, query, .. } = create;
+        Ok(Self { name, if_not_exists, may_replace, columns, key, partition_by, settings, query })
+    }
+
+    /// The table that it makes.
+    pub fn name(&self) -> &str {
+        &self.name
     }
 
     /// Whether a second run would do nothing, and the first writes no rows.
@@ -70,8 +70,13 @@ impl Create {
         self.if_not_exists && self.query.is_none()
     }
 
-    /// The tables that its query reads must be in `engine`.
-    pub async fn run(mut self, lake: &Lake, engine: &Engine) -> Result<()> {
+    /// The tables that its query reads must be in `engine`. If one has its name, it has `read` that version.
+    pub async fn run(
+        mut self,
+        lake: &Lake,
+        read: Option<&TableView>,
+        engine: &Engine,
+    ) -> Result<()> {
         let mut fields = Vec::new();
         for ColumnDef { name, data_type, options } in &self.columns {
             let is_required = options.iter().any(|option| option.option == ColumnOption::NotNull);
@@ -79,8 +84,12 @@ impl Create {
             fields.push(marked(&Field::new(&name.value, kind, !is_required)));
         }
         let created = match self.query.take() {
+            None if self.may_replace => {
+                let to = self.destination(lake, None, &self.schema(fields)).await?;
+                to.fill(Vec::new()).await.map(drop)
+            }
             None => {
-                lake.create_table(&self.name, &self.schema(fields), &self.options).await.map(drop)
+                lake.create_table(&self.name, &self.schema(fields), &self.options()).await.map(drop)
             }
             Some(query) => {
                 let plan = match fields.is_empty() {
@@ -92,9 +101,12 @@ impl Create {
                     fields.extend(rows.schema().fields().iter().map(|field| (**field).clone()));
                 }
                 let schema = self.schema(fields);
-                let shape = Shape::new(define(&schema, &self.options)?.into());
-                let rows = with_distinct_keys(rows.stream(), shape)?;
-                lake.create_table_as(&self.name, &schema, &self.options, rows).await.map(drop)
+                let fill = async {
+                    let to = self.destination(lake, read, &schema).await?;
+                    let shape = Shape::new(to.definition().clone());
+                    to.fill(with_distinct_keys(rows.stream(), shape)?).await.map(drop)
+                };
+                fill.await
             }
         };
         match created {
@@ -103,8 +115,33 @@ impl Create {
         }
     }
 
+    async fn destination(
+        &self,
+        lake: &Lake,
+        read: Option<&TableView>,
+        schema: &Schema,
+    ) -> Result<Destination> {
+        let given = |options: &mut TableOptions| self.give(options);
+        match read {
+            _ if !self.may_replace => lake.reserve_table(&self.name, schema, &self.options()).await,
+            Some(old) => old.replacement(schema, given).await,
+            None => lake.reserve_or_replace(&self.name, schema, given).await,
+        }
+    }
+
+    fn options(&self) -> TableOptions {
+        let mut options = TableOptions::default();
+        self.give(&mut options);
+        options
+    }
+
+    fn give(&self, options: &mut TableOptions) {
+        (options.key, options.partition_by) = (self.key.clone(), self.partition_by.clone());
+        self.settings.iter().for_each(|setting| setting.apply(options));
+    }
+
     fn schema(&self, mut fields: Vec<Field>) -> Schema {
-        let key = fields.iter_mut().filter(|field| self.options.key.contains(field.name()));
+        let key = fields.iter_mut().filter(|field| self.key.contains(field.name()));
         key.for_each(|field| field.set_nullable(false));
         json_as_text(&Schema::new(fields))
     }
@@ -172,6 +209,15 @@ pub enum Setting {
 }
 
 impl Setting {
+    pub fn apply(&self, options: &mut TableOptions) {
+        match self {
+            Self::Retention(span) => options.retention = *span,
+            Self::Grace(span) => options.grace = *span,
+            Self::Isolation(isolation) => options.isolation = *isolation,
+            Self::Property(key, value) => _ = options.properties.insert(key.clone(), value.clone()),
+        }
+    }
+
     pub fn new(setting: &SqlOption) -> Result<Self> {
         let SqlOption::KeyValue { key, value: Expr::Value(value) } = setting else {
             return Err(unsupported(setting));

@@ -3,6 +3,7 @@
 //! The names come from the lake log. Only the tables whose names meet the query's conditions are
 //! opened, since a lake may have thousands.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
@@ -18,12 +19,15 @@ use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::sql::sqlparser::ast::ObjectName;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline::{Error, Lake, Result, Snapshot, Table};
+use ledgerline::namespaces::{DEFAULT, Listing, split};
+use ledgerline::{Error, Lake, Result, Snapshot, Table, TableId};
 use ledgerline_data::uuids::is_uuid;
 
+use crate::tables::Scope;
 use crate::to_datafusion;
 
 const CATALOG: &str = "ledgerline";
+/// What it calls the default namespace.
 const SCHEMA: &str = "public";
 const NAME_COLUMNS: [&str; 3] = ["table_catalog", "table_schema", "table_name"];
 const TABLES_AT_ONCE: usize = 32;
@@ -82,7 +86,21 @@ impl Subject {
 type Row = Vec<String>;
 
 fn row(table: &str, rest: &[&str]) -> Row {
-    [CATALOG, SCHEMA, table].iter().chain(rest).map(|it| (*it).to_owned()).collect()
+    let (levels, name) = split(table);
+    let namespace = levels.join(".");
+    [CATALOG, shown(&namespace), name].iter().chain(rest).map(|it| (*it).to_owned()).collect()
+}
+
+fn shown(namespace: &str) -> &str {
+    if namespace == DEFAULT { SCHEMA } else { namespace }
+}
+
+/// The names of a snapshot, or else of the lake as it is.
+pub async fn listing(lake: &Lake, scope: &Scope) -> Result<Listing> {
+    let Scope::Snapshot(snapshot) = scope else { return lake.listing().await };
+    let tables = snapshot.tables().keys().cloned().collect();
+    let views = snapshot.sql_views().keys().cloned().collect();
+    Ok(Listing { tables, views, catalog: Default::default() })
 }
 
 /// Where a table's columns are to be had.
@@ -96,30 +114,31 @@ enum Columns {
 pub struct Information {
     subject: Subject,
     tables: Vec<(String, Columns)>,
+    views: BTreeSet<String>,
+    namespaces: BTreeSet<String>,
 }
 
 impl Information {
     /// Of the snapshot's tables, or else of the lake's as they are now.
     pub async fn new(subject: Subject, lake: &Lake, snapshot: Option<&Snapshot>) -> Result<Self> {
-        let tables = match snapshot {
-            Some(snapshot) => Vec::from_iter(
-                snapshot
-                    .tables()
-                    .iter()
-                    .map(|(name, it)| (name.clone(), Columns::Known(it.schema().clone()))),
-            ),
-            None => Vec::from_iter(
-                lake.tables()
-                    .await?
-                    .into_iter()
-                    .map(|it| (it.name().to_owned(), Columns::Latest(it.into()))),
-            ),
+        let listing =
+            listing(lake, &snapshot.cloned().map_or(Scope::Latest, Scope::Snapshot)).await?;
+        let latest = |(name, id): (&String, &TableId)| {
+            (name.clone(), Columns::Latest(lake.table_by_id(*id, name).into()))
         };
-        Ok(Self { subject, tables })
+        let mut tables = Vec::from_iter(listing.catalog.names.iter().map(latest));
+        if let Some(snapshot) = snapshot {
+            let known = snapshot.tables().iter().map(|(name, it)| (name, it.schema().clone()));
+            let views = snapshot.sql_views().iter().map(|(name, it)| (name, it.schema()));
+            tables.extend(known.chain(views).map(|(name, it)| (name.clone(), Columns::Known(it))));
+        }
+        let namespaces = listing.namespaces().iter().map(|it| shown(it).to_owned()).collect();
+        Ok(Self { subject, tables, views: listing.views.into_iter().collect(), namespaces })
     }
 
     fn table_rows(&self) -> Vec<Row> {
-        self.tables.iter().map(|(name, _)| row(name, &["BASE TABLE"])).collect()
+        let kind = |name| if self.views.contains(name) { "VIEW" } else { "BASE TABLE" };
+        self.tables.iter().map(|(name, _)| row(name, &[kind(name)])).collect()
     }
 
     /// The tables that meet those of the conditions which speak of names alone, if that can be told.
@@ -179,7 +198,9 @@ impl TableProvider for Information {
         _: Option<usize>,
     ) -> Outcome<Arc<dyn ExecutionPlan>> {
         let rows = match self.subject {
-            Subject::Schemata => vec![vec![CATALOG.to_owned(), SCHEMA.to_owned()]],
+            Subject::Schemata => {
+                self.namespaces.iter().map(|it| vec![CATALOG.to_owned(), it.clone()]).collect()
+            }
             Subject::Tables => self.table_rows(),
             Subject::Columns => {
                 let tables = self.narrowed(filters, session).unwrap_or_else(|| self.tables.clone());

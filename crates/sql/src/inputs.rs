@@ -24,7 +24,7 @@ pub struct Inputs {
 }
 
 /// What a statement adds to its write.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Terms {
     pub token: Option<Token>,
     pub note: Note,

@@ -17,6 +17,7 @@ use ledgerline::Result;
 use ledgerline_expr::language::assigned;
 
 use crate::engine::Engine;
+use crate::relations::lake_name;
 use crate::statement::plain_name;
 use crate::{failed, invalid, refuse, unsupported};
 
@@ -81,7 +82,7 @@ impl Insert {
             return Err(unsupported("INSERT without a table and a query"));
         };
         let columns = columns.iter().map(plain_name).collect::<Result<_>>()?;
-        Ok(Self { table: plain_name(&name)?, how, columns, query })
+        Ok(Self { table: lake_name(&name)?, how, columns, query })
     }
 
     /// The rows to write. They have all the columns of `schema`, but for those that an upsert keeps.

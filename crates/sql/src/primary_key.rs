@@ -1,17 +1,32 @@
 //! New rows for a table with a key, which they may not double.
 
+use std::future::ready;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline::{Batches, Edit, Editing, Filter, Named, Operation, Result, TransactionTable};
+use ledgerline::{
+    Batches, Edit, Editing, Error, Filter, Named, Operation, Reason, Result, TransactionTable,
+};
 use ledgerline_data::{KeyCollector, Shape};
 
-/// A table keeps its key for life, so the last definition seen can tell.
+/// By the last definition seen. Only a replace changes a key, and that refuses what went by the old one.
 pub async fn has_key(table: &TransactionTable) -> Result<bool> {
     let table = table.table();
     Ok(!table.lake().writer().definition(table.id()).await?.key.is_empty())
+}
+
+/// Appends rows to a table that had no key, unless its writer learns meanwhile that it has got one.
+pub async fn append(table: &TransactionTable, batches: Batches) -> Result<()> {
+    let own = table.clone();
+    let check = stream::once(async move {
+        if !has_key(&own).await? {
+            return Ok(None);
+        }
+        Err(Error::conflict(own.table().name(), own.table().version().await?, Reason::Definition))
+    });
+    table.append(batches.chain(check.try_filter_map(|none| ready(Ok(none)))).boxed()).await
 }
 
 /// Adds rows, unless a row has one of their keys. A racing write of one of them is a conflict.

@@ -59,9 +59,13 @@ impl Script {
             (session.transaction().is_some(), false, 0);
         for Statement { kind, .. } in &self.statements {
             match kind {
-                Kind::Query(_) | Kind::ShowTables | Kind::ShowGrants => {}
+                Kind::Query(_) | Kind::Show(_) | Kind::ShowGrants => {}
                 Kind::Create(create) if create.only_ensures() => {}
-                Kind::Create(_) | Kind::Alter(_) | Kind::Drop { .. } | Kind::Grant(_) => {
+                Kind::Create(_)
+                | Kind::Alter(_)
+                | Kind::Drop { .. }
+                | Kind::Ddl(_)
+                | Kind::Grant(_) => {
                     return Err(invalid(
                         "a writer and a sequence go with writes of rows: create, alter or drop \
                          tables in another call",
@@ -164,7 +168,7 @@ impl Script {
 fn may_write(statement: &Statement) -> bool {
     !matches!(
         statement.kind,
-        Kind::Query(_) | Kind::ShowTables | Kind::ShowGrants | Kind::Begin(_) | Kind::Rollback
+        Kind::Query(_) | Kind::Show(_) | Kind::ShowGrants | Kind::Begin(_) | Kind::Rollback
     )
 }
 

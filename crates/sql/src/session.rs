@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use arrow::array::{ArrayRef, BooleanArray, StringArray, UInt64Array};
+use datafusion::datasource::empty::EmptyTable;
 use datafusion::logical_expr::dml::InsertOp;
+use datafusion::sql::sqlparser::ast;
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use ledgerline::{
@@ -18,12 +20,16 @@ use crate::apart::Sources;
 use crate::engine::Engine;
 use crate::inputs::{Inputs, Terms};
 use crate::insert::Insert;
+use crate::relations::lake_name;
 use crate::stack::with_room;
-use crate::statement::Kind;
+use crate::statement::{Kind, Listed, Source};
 use crate::tables::{Scope, Wanted};
-use crate::{Answer, Script, Statement, edits, invalid, primary_key};
+use crate::views::{self, Views};
+use crate::{Answer, Script, Statement, ddl, edits, information, invalid, primary_key};
 
 const INSERT_TRIES: usize = 8;
+/// Each try after the first needs one of its views to have been replaced within the one before.
+const VIEW_TRIES: usize = 8;
 
 /// One user's statements, in turn. Dropping it rolls back any transaction that it began.
 #[derive(Debug)]
@@ -100,7 +106,7 @@ impl Session {
     }
 
     async fn run_in_place(&mut self, statement: Statement) -> Result<Answer> {
-        let Statement { kind, wanted, terms } = statement;
+        let Statement { kind, wanted, terms, source } = statement;
         let (wanted, before) = (wanted.within(&self.scope), self.begun);
         self.spoil();
         kind.check_place(matches!(self.scope, Scope::Transaction(_)))?;
@@ -116,8 +122,62 @@ impl Session {
                 self.begun = Some(Standing::Sound);
                 Ok(Answer::nothing())
             }
-            (kind, _) => self.execute(kind, wanted, &terms).await.inspect(|_| self.begun = before),
+            (kind, _) => {
+                let target = kind.target().cloned();
+                let answer = match (self.execute(kind, wanted, &terms).await, source) {
+                    (Err(missing @ Error::NotFound(_)), Some(source)) => {
+                        Box::pin(self.execute_with_views(&source, target, &terms, missing)).await
+                    }
+                    (answer, _) => answer,
+                };
+                answer.inspect(|_| self.begun = before)
+            }
         }
+    }
+
+    /// Runs a statement again that has failed to find a table, if some of its names are views'.
+    async fn execute_with_views(
+        &self,
+        source: &Source,
+        target: Option<String>,
+        terms: &Terms,
+        mut failure: Error,
+    ) -> Result<Answer> {
+        let (lake, scope) = (&self.lake, &self.scope);
+        if let ast::Statement::ExplainTable { table_name, .. } = &source.sql {
+            let name = lake_name(table_name)?;
+            let view = views::look_up(lake, scope, &name).await?.ok_or(failure)?;
+            let engine = Engine::new(lake.memory_limit())?;
+            engine.add(&name, EmptyTable::new(view.schema()))?;
+            return engine.answer(engine.plan(source.sql.clone()).await?);
+        }
+        for _ in 0..VIEW_TRIES {
+            let (mut source, frames) = (source.clone(), source.frames.keys().cloned().collect());
+            let views = Arc::new(Views::expand(&mut source.sql, &frames, (lake, scope)).await?);
+            if views.found.is_empty() || target.iter().any(|it| views.found.contains_key(it)) {
+                break;
+            }
+            source.qualified.extend(views.within.iter().cloned());
+            let (kind, wanted) = source.prepare()?;
+            match self.execute(kind, wanted.within(scope).through(views.clone()), terms).await {
+                Err(error @ (Error::Conflict { .. } | Error::NotFound(_)))
+                    if views.check_unchanged(lake, scope).await.is_err() =>
+                {
+                    failure = error;
+                }
+                answer => return answer,
+            }
+        }
+        Err(failure)
+    }
+
+    async fn show(&self, listed: Listed) -> Result<Answer> {
+        let listing = information::listing(&self.lake, &self.scope).await?;
+        Answer::report([match listed {
+            Listed::Tables => ("table", names(&listing.tables)),
+            Listed::Views => ("view", names(&listing.views)),
+            Listed::Namespaces => ("schema", names(listing.namespaces())),
+        }])
     }
 
     /// Says that a statement failed outside [`Self::run`], as in parsing. No `COMMIT` may follow.
@@ -160,12 +220,7 @@ impl Session {
                 }
                 Ok(answer)
             }
-            (Kind::ShowTables, Scope::Snapshot(snapshot)) => {
-                Answer::report([("table", names(snapshot.tables().keys()))])
-            }
-            (Kind::ShowTables, _) => {
-                Answer::report([("table", names(lake.tables().await?.iter().map(|t| t.name())))])
-            }
+            (Kind::Show(listed), _) => self.show(listed).await,
             (Kind::ShowGrants, _) => Box::pin(crate::grants::show(lake)).await,
             (_, Scope::Snapshot(_)) => Err(invalid("a snapshot can only be read")),
             (Kind::Grant(granting), _) => Box::pin(granting.run(lake)).await,
@@ -173,13 +228,20 @@ impl Session {
                 alter.run(&lake.noting(&terms.note)?, &engine).await.map(|()| Answer::nothing())
             }
             (Kind::Create(create), scope) => {
-                wanted.load(lake, scope, &engine).await?;
-                create.run(&lake.noting(&terms.note)?, &engine).await.map(|()| Answer::nothing())
+                let lake = &lake.noting(&terms.note)?;
+                let views = scope.views(lake, &wanted.names()).await?;
+                wanted.load_with(lake, scope, &views, &engine).await?;
+                let read = wanted.among(&views, create.name());
+                create.run(lake, read, &engine).await.map(|()| Answer::nothing())
             }
-            (Kind::Drop { table, if_exists }, _) => match lake.drop_table(&table).await {
-                Err(Error::NotFound(_)) if if_exists => Ok(Answer::nothing()),
-                dropped => dropped.map(|()| Answer::nothing()),
-            },
+            (Kind::Drop { table, if_exists }, _) => {
+                let dropped = ddl::drop_named(lake, ledgerline::Kind::Table, &table, if_exists);
+                dropped.await.map(|()| Answer::nothing())
+            }
+            (Kind::Ddl(ddl), _) => {
+                let done = Box::pin(ddl.run(&lake.noting(&terms.note)?, &engine)).await;
+                done.map(|()| Answer::nothing())
+            }
             (write, Scope::Transaction(transaction)) => {
                 let (rows, count) =
                     stage(write, &wanted, terms, transaction, None, &engine).await?;
@@ -332,7 +394,7 @@ async fn insert(
         }));
     match how {
         InsertOp::Append if looks_up_keys => primary_key::insert(table, rows).await?,
-        InsertOp::Append => table.append(rows).await?,
+        InsertOp::Append => primary_key::append(table, rows).await?,
         InsertOp::Overwrite => {
             let rows = primary_key::with_distinct_keys(
                 rows,

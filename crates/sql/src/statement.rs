@@ -1,5 +1,8 @@
 //! From text to statements that we know how to run.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+
 use datafusion::sql::sqlparser::ast::{
     self, ObjectName, ObjectNamePart, ObjectType, TransactionIsolationLevel, TransactionMode,
 };
@@ -8,16 +11,19 @@ use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 use ledgerline::{Isolation, Note, Result};
 use ledgerline_data::memory;
 use ledgerline_expr::language::{Ledgerline, outline, tidy_with, with_parser};
+use ledgerline_expr::walk;
 
 use crate::alter::Alter;
 use crate::change::Change;
 use crate::create::Create;
+use crate::ddl::{self, Ddl, NewView};
 use crate::inputs::{Inputs, Terms};
 use crate::insert::Insert;
 use crate::params::Binder;
+use crate::relations::{self, lake_name};
 use crate::stack::{MOST_CONNECTIVES, STACK_BYTES, with_room};
 use crate::tables::Wanted;
-use crate::{invalid, refuse, unsupported};
+use crate::{Frame, invalid, refuse, unsupported};
 
 /// One parsed statement.
 #[derive(Debug)]
@@ -25,6 +31,52 @@ pub struct Statement {
     pub(crate) kind: Kind,
     pub(crate) wanted: Wanted,
     pub(crate) terms: Terms,
+    /// Present if it reads any table, which may turn out to be a view.
+    pub(crate) source: Option<Box<Source>>,
+}
+
+/// What a statement is made of, before its tables are looked for.
+#[derive(Clone, Debug)]
+pub(crate) struct Source {
+    pub sql: ast::Statement,
+    pub frames: BTreeMap<String, Frame>,
+    /// The names that must stand for the lake's tables.
+    pub qualified: BTreeSet<String>,
+}
+
+impl Source {
+    /// Spares a long `INSERT ... VALUES` a copy.
+    fn may_read_a_table(&self) -> bool {
+        struct Finder;
+        impl ast::Visitor for Finder {
+            type Break = ();
+
+            fn pre_visit_table_factor(&mut self, _: &ast::TableFactor) -> ControlFlow<()> {
+                ControlFlow::Break(())
+            }
+        }
+        matches!(self.sql, ast::Statement::ExplainTable { .. })
+            || walk::visit(&self.sql, &mut Finder).is_break()
+    }
+
+    pub fn prepare(self) -> Result<(Kind, Wanted)> {
+        let Self { mut sql, frames, qualified } = self;
+        if let Some(name) = qualified.iter().find(|name| frames.contains_key(*name)) {
+            return Err(invalid(format!(
+                "the statement or a view reads the table {name:?}: give the frame another name"
+            )));
+        }
+        let mut wanted = Wanted::by(&mut sql)?;
+        let kind = classify(sql)?;
+        wanted.take_frames(&frames, kind.target()).map(|()| (kind, wanted))
+    }
+}
+
+impl From<NewView> for Statement {
+    fn from(view: NewView) -> Self {
+        let (kind, terms) = (Kind::Ddl(Ddl::CreateView(view.into())), Terms::default());
+        Self { kind, wanted: Wanted::default(), terms, source: None }
+    }
 }
 
 #[derive(Debug)]
@@ -35,12 +87,21 @@ pub(crate) enum Kind {
     Create(Box<Create>),
     Alter(Alter),
     Drop { table: String, if_exists: bool },
-    ShowTables,
+    Ddl(Ddl),
+    Show(Listed),
     Grant(crate::grants::Granting),
     ShowGrants,
     Begin(Isolation),
     Commit,
     Rollback,
+}
+
+/// What a `SHOW` lists.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Listed {
+    Tables,
+    Views,
+    Namespaces,
 }
 
 /// Parses statements that are separated by semicolons.
@@ -51,10 +112,24 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
 /// The same, for statements that have frames, parameters or a named writer.
 pub(crate) fn parse_with(text: &str, inputs: &Inputs) -> Result<Vec<Statement>> {
     memory::check_untouched(STACK_BYTES as u64)?;
-    with_room(|| with_parser(text, |parser| parse_all(parser, inputs))).map_err(invalid)?
+    with_room(|| with_parser(text, |parser| parse_all(parser, text, inputs))).map_err(invalid)?
 }
 
-fn parse_all(mut parser: Parser<'_>, inputs: &Inputs) -> Result<Vec<Statement>> {
+/// Parses the text of a view, which is one query with no parameters.
+pub(crate) fn parse_query(text: &str) -> Result<Box<ast::Query>> {
+    let parse = |mut parser: Parser<'_>| {
+        let mut sql = parser.parse_statement().map_err(invalid)?;
+        tidy_with(&mut sql, |it| Binder::new(&Inputs::default()).bind(it))?;
+        while parser.consume_token(&Token::SemiColon) {}
+        match sql {
+            ast::Statement::Query(query) if parser.peek_token() == Token::EOF => Ok(query),
+            _ => Err(invalid("the text of a view is one query")),
+        }
+    };
+    with_room(|| with_parser(text, parse)).map_err(invalid)?
+}
+
+fn parse_all(mut parser: Parser<'_>, text: &str, inputs: &Inputs) -> Result<Vec<Statement>> {
     let (mut statements, mut binder) = (Vec::new(), Binder::new(inputs));
     loop {
         while parser.consume_token(&Token::SemiColon) {}
@@ -64,7 +139,7 @@ fn parse_all(mut parser: Parser<'_>, inputs: &Inputs) -> Result<Vec<Statement>> 
         if let Some(kind) = crate::grants::parse(&mut parser)? {
             expect_end(&mut parser)?;
             let terms = Terms { token: inputs.token.clone(), note: Note::default() };
-            statements.push(Statement { kind, wanted: Wanted::default(), terms });
+            statements.push(Statement { kind, wanted: Wanted::default(), terms, source: None });
             continue;
         }
         let first = parser.index();
@@ -76,11 +151,21 @@ fn parse_all(mut parser: Parser<'_>, inputs: &Inputs) -> Result<Vec<Statement>> 
             let problem = format!("it has more than {MOST_CONNECTIVES} ANDs and ORs");
             return Err(invalid(format!("{problem}: use IN, or join to the values")));
         }
+        let tokens = first..parser.index();
         expect_end(&mut parser)?;
-        let mut wanted = Wanted::by(&mut statement)?;
-        let kind = classify(statement)?;
-        wanted.take_frames(&inputs.tables, kind.target())?;
-        statements.push(Statement { kind, wanted, terms });
+        if let ast::Statement::CreateView(create) = &statement {
+            let query = ddl::query_text(text, tokens.map(|at| parser.token_at(at)));
+            let view = NewView::parsed(create, query.unwrap_or_default())?;
+            refuse(&[("a view in a call with frames", !inputs.tables.is_empty())])?;
+            parse_query(&view.text)?;
+            statements.push(Statement { terms, ..view.into() });
+            continue;
+        }
+        let qualified = relations::flatten(&mut statement)?;
+        let source = Source { sql: statement, frames: inputs.tables.clone(), qualified };
+        let kept = source.may_read_a_table().then(|| Box::new(source.clone()));
+        let (kind, wanted) = source.prepare()?;
+        statements.push(Statement { kind, wanted, terms, source: kept });
     }
 }
 
@@ -120,21 +205,42 @@ fn classify(statement: ast::Statement) -> Result<Kind> {
         Sql::CreateTable(create) => Kind::Create(Create::new(create)?.into()),
         Sql::AlterTable(alter) => Kind::Alter(Alter::new(alter)?),
         Sql::Drop {
-            object_type: ObjectType::Table,
+            object_type: object @ (ObjectType::Table | ObjectType::View | ObjectType::Schema),
             if_exists,
             names,
             purge,
             temporary,
             table: None,
-            // Nothing can depend on a table.
-            cascade: _,
+            cascade,
             restrict: _,
         } => {
             refuse(&[("PURGE", purge), ("TEMPORARY", temporary)])?;
             let [name] = &names[..] else { return Err(unsupported("dropping several tables")) };
-            Kind::Drop { table: plain_name(name)?, if_exists }
+            match object {
+                // A view goes by names, and is left as it is.
+                ObjectType::Table => Kind::Drop { table: lake_name(name)?, if_exists },
+                _ if cascade => return Err(unsupported("CASCADE")),
+                ObjectType::View => Kind::Ddl(Ddl::DropView { name: lake_name(name)?, if_exists }),
+                _ => Kind::Ddl(Ddl::DropNamespace { name: ddl::namespace_name(name), if_exists }),
+            }
         }
-        Sql::ShowTables { .. } if statement.to_string() == "SHOW TABLES" => Kind::ShowTables,
+        Sql::CreateSchema {
+            schema_name,
+            if_not_exists,
+            or_replace: false,
+            with: None,
+            options: None,
+            default_collate_spec: None,
+            clone: None,
+        } => Kind::Ddl(Ddl::create_namespace(&schema_name, if_not_exists)?),
+        Sql::ShowTables { .. } | Sql::ShowViews { .. } | Sql::ShowSchemas { .. } => {
+            Kind::Show(match &*statement.to_string() {
+                "SHOW TABLES" => Listed::Tables,
+                "SHOW VIEWS" => Listed::Views,
+                "SHOW SCHEMAS" => Listed::Namespaces,
+                other => return Err(unsupported(format!("`{other}`"))),
+            })
+        }
         Sql::StartTransaction { modes, statements, modifier: None, exception: None, .. }
             if statements.is_empty() =>
         {
@@ -157,7 +263,7 @@ fn isolation(modes: &[TransactionMode]) -> Result<Isolation> {
     }
 }
 
-/// The name of a table or a column, which has one part.
+/// The name of a column, or of a table once that is [flattened](relations::flatten).
 pub(crate) fn plain_name(name: &ObjectName) -> Result<String> {
     match &name.0[..] {
         [ObjectNamePart::Identifier(name)] => Ok(name.value.clone()),
@@ -190,7 +296,7 @@ impl Kind {
             (Self::Begin(_), true) => Err(invalid("a transaction has begun already")),
             (Self::Grant(_), true) => Err(unsupported("GRANT or REVOKE within a transaction")),
             (Self::Commit | Self::Rollback, false) => Err(invalid("no transaction has begun")),
-            (Self::Create(_) | Self::Alter(_) | Self::Drop { .. }, true) => {
+            (Self::Create(_) | Self::Alter(_) | Self::Drop { .. } | Self::Ddl(_), true) => {
                 Err(unsupported("creating, altering or dropping a table within a transaction"))
             }
             _ => Ok(()),

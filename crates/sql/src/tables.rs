@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::resolve::resolve_table_references;
@@ -21,8 +21,10 @@ use crate::apart::Sources;
 use crate::engine::Engine;
 use crate::information::{Information, Subject};
 use crate::provider::Provider;
+use crate::relations::lake_name;
 use crate::statement::Kind;
 use crate::statement::plain_name;
+use crate::views::Views;
 use crate::{Frame, failed, invalid, unsupported};
 
 /// Where a statement finds the tables for which it names no version.
@@ -41,6 +43,8 @@ pub struct Wanted {
     functions: BTreeSet<String>,
     frames: BTreeMap<String, Frame>,
     information: BTreeSet<Subject>,
+    /// The views whose queries it has in their place.
+    views: Arc<Views>,
     /// The snapshot that `information_schema` tells of, if not of the lake as it is.
     snapshot: Option<Snapshot>,
     /// The old versions that it has read, by the names that they go by.
@@ -60,7 +64,7 @@ impl Wanted {
         if let ast::Statement::Insert(ast::Insert { overwrite: true, table, .. }) = statement
             && let ast::TableObject::TableName(name) = table
         {
-            wanted.current.insert(plain_name(name)?);
+            wanted.current.insert(lake_name(name)?);
         }
         let reading = match statement {
             ast::Statement::CreateTable(create) => create.query.clone().map(ast::Statement::Query),
@@ -104,9 +108,15 @@ impl Wanted {
         Self { snapshot: Some(snapshot.clone()), ..self }
     }
 
+    /// The same, for a statement that reads these views.
+    pub fn through(self, views: Arc<Views>) -> Self {
+        Self { views, ..self }
+    }
+
     /// Whether it reads some of the lake's tables as they are now, and nothing else.
     pub fn is_all_current(&self) -> bool {
         let others = self.versions.len() + self.times.len() + self.frames.len();
+        let others = others + self.views.found.len();
         !self.current.is_empty() && others == 0 && self.information.is_empty()
     }
 
@@ -213,7 +223,7 @@ impl Wanted {
         for (name, view) in self.past.get().into_iter().flatten() {
             engine.add(name, Provider(view.clone()))?;
         }
-        Ok(())
+        Box::pin(self.views.check(lake, scope, engine)).await
     }
 
     async fn past_views(

@@ -20,6 +20,7 @@ def contents(catalog):
     tables = {
         name: (lake.table(name).version(), ids(lake.table(name).scan())) for name in lake.tables()
     }
+    tables |= {name: lake.view(name).version for name in lake.views()}
     return tables, {
         name: client.load_namespace_properties(name) for name in client.list_namespaces()
     }
@@ -60,6 +61,34 @@ def report_and_name_a_query(catalog, session):
     assert session.post(f"{catalog.url}/v1/oauth/tokens", form, headers=headers).status_code == 200
 
 
+def use_a_view(catalog, session):
+    url = f"{catalog.url}/v1/namespaces/default/views"
+    column = {"id": 1, "name": "n", "required": False, "type": "long"}
+    schema = {"type": "struct", "schema-id": 0, "fields": [column]}
+
+    def version(number):
+        text = {"type": "sql", "dialect": "ledgerline", "sql": f"SELECT {number} AS n"}
+        ids = {"version-id": number, "schema-id": 0, "default-namespace": ["default"]}
+        return ids | {"representations": [text]}
+
+    def replace(number):
+        updates = [{"action": "add-schema", "schema": schema}]
+        updates += [{"action": "add-view-version", "view-version": version(number)}]
+        updates += [{"action": "set-current-view-version", "view-version-id": -1}]
+        return session.post(f"{url}/v", json={"updates": updates})
+
+    assert session.post(url, json={"name": "v", "schema": schema, "view-version": version(1)}).ok
+    assert [replace(number).status_code for number in (2, 3, 2)] == [200, 200, 409]
+    note = {"action": "set-properties", "updates": {"team": "north"}}
+    assert session.post(f"{url}/v", json={"updates": [note]}).ok
+    assert session.get(url).ok and session.head(f"{url}/v").ok and session.get(f"{url}/v").ok
+    assert catalog.lake.sql("FROM v").to_arrow().to_pylist() == [{"n": 3}]
+    source, destination = ({"namespace": ["default"], "name": name} for name in "vw")
+    move = {"source": source, "destination": destination}
+    assert session.post(f"{catalog.url}/v1/views/rename", json=move).ok
+    assert session.delete(f"{url}/w").ok
+
+
 def test_every_kind_of_request_twice(catalog):
     repeater = Repeater(catalog)
     client, lake = repeater.client, catalog.lake
@@ -91,6 +120,7 @@ def test_every_kind_of_request_twice(catalog):
     url = f"{catalog.url}/v1/transactions/commit"
     assert client._session.post(url, json={"table-changes": changes}).status_code == 204
     report_and_name_a_query(catalog, client._session)
+    use_a_view(catalog, client._session)
     client.rename_table("default.t", "default.u")
     client.rename_table("sales.filled", "default.filled")
     client.drop_table("sales.empty")
@@ -128,5 +158,6 @@ def test_a_commit_that_was_refused_for_a_drop_is_not_saved_after_an_undrop(catal
 def endpoint(request):
     parts = request.path_url.split("?")[0].split("/")[2:]
     if parts[0] == "namespaces":
-        parts[1::2] = ["{namespace}", "{table}"][: len(parts[1::2])]
+        member = "{view}" if "views" in parts else "{table}"
+        parts[1::2] = ["{namespace}", member][: len(parts[1::2])]
     return f"{request.method} /v1/{{prefix}}/{'/'.join(parts)}"

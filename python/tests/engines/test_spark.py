@@ -106,10 +106,11 @@ def check_statements(spark, lake):
         spark.sql(f"ALTER TABLE lake.default.made {change}")
     assert table.schema.names == ["id", "n", "note"]
     spark.sql("INSERT OVERWRITE lake.default.made VALUES (8, 8, '')")
-    for replacement in ["AS FROM lake.default.made", "AS SELECT 1L AS id", "(id long, n long)"]:
-        with pytest.raises(EngineError, match="cannot be replaced"):
-            spark.sql(f"REPLACE TABLE lake.default.made {replacement}")
     assert ids(table.scan()) == [8]
+    replacements = {"AS FROM lake.default.made": [8], "AS SELECT 1L AS id": [1]}
+    for replacement, left in (replacements | {"(id long, n long)": []}).items():
+        spark.sql(f"REPLACE TABLE lake.default.made {replacement}")
+        assert ids(table.scan()) == left
     for statement in ["TRUNCATE TABLE", "DELETE FROM"]:
         table.append({"id": [9]})
         spark.sql(f"{statement} lake.default.made")

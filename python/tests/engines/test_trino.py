@@ -1,6 +1,7 @@
 """Trino beside native writers. It needs Java 25, in JAVA25_HOME."""
 
 import contextlib
+import functools
 import os
 
 import pyarrow as pa
@@ -17,6 +18,7 @@ from engines import (
     by_id,
     is_load_or_commit,
     racing,
+    replacing,
     row_changes,
     skipping,
     whole,
@@ -35,7 +37,6 @@ def start_trino(catalog, folder, identity=NAMED_QUERIES):
         "iceberg.rest-catalog.uri": catalog.url,
         "iceberg.rest-catalog.security": "OAUTH2",
         **identity,
-        "iceberg.rest-catalog.view-endpoints-enabled": "false",
         "fs.s3.enabled": "true",
         "s3.endpoint": catalog.endpoint,
         "s3.region": "us-east-1",
@@ -214,3 +215,45 @@ def test_names_that_differ_only_in_case_keep_their_values(catalog, tmp_path):
         table.drop_column("a")
         table.drop_column("s.é")
         assert trino.sql("SELECT * FROM t") == [[0, 2, [4]]]
+
+
+def test_views_and_replaces(catalog, tmp_path):
+    with start_trino(catalog, tmp_path) as trino:
+        partitioned = "WITH (partitioning = ARRAY['depot'])"
+        replacing.check_a_replace(trino, catalog.lake, "lake.default.", partitioned)
+        replacing.check_views(trino, catalog.lake, "lake.default.", "trino")
+        assert "SECURITY INVOKER" in trino.sql("SHOW CREATE VIEW w")[0][0]
+        kinds = trino.sql(
+            "SELECT table_name FROM information_schema.tables WHERE table_type = 'VIEW'"
+        )
+        assert sorted(kinds) == [["ours"], ["w"]]
+
+
+def test_a_replace_loses_no_row_that_came_while_it_ran(catalog, tmp_path):
+    """A compaction or an append comes before its first request, then its second, and so on."""
+    requests, turn = [], 0
+
+    def meddle(method, path, forward):
+        if is_load_or_commit(path):
+            requests.append(method)
+            if len(requests) == turn:
+                rival()
+        return forward()
+
+    with (
+        gateway(catalog.url, meddle) as catalog.url,
+        start_trino(catalog, tmp_path) as trino,
+    ):
+        for turn in range(1, 6):
+            table = catalog.lake.create_table(f"t{turn}", SCHEMA)
+            table.append(rows(1))
+            table.append(rows(2))
+            statement = f"CREATE OR REPLACE TABLE t{turn} AS SELECT * FROM t{turn}"
+            rival = table.compact
+            requests.clear()
+            trino.sql(statement)
+            rival = functools.partial(table.append, rows(3))
+            requests.clear()
+            with contextlib.suppress(EngineError):
+                trino.sql(statement)
+            assert ids(table.scan()) == [1, 2, 3][: 2 + (len(requests) >= turn)], requests

@@ -19,8 +19,7 @@ pub struct Undrop {
 
 impl Undrop {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let table = context.lake()?.undrop_table(&self.table, self.to.as_deref()).await?;
-        let name = table.name();
+        let (_, name) = context.lake()?.undrop(None, &self.table, self.to.as_deref()).await?;
         context.print_saved(json!({ "undropped": name }), format!("brought back {name}"))
     }
 }
@@ -28,10 +27,11 @@ impl Undrop {
 pub async fn list(context: &Context) -> Result<()> {
     let tables = context.lake()?.dropped().await?;
     let (mut values, mut rows) = (Vec::new(), Vec::new());
-    for DroppedTable { name, id, timestamp, expires, damage } in tables {
+    for DroppedTable { name, id, kind, timestamp, expires, damage } in tables {
         let (id, timestamp, expires) = (id.to_string(), time::show(timestamp), time::show(expires));
         values.push(json!({
-            "name": name, "id": id, "timestamp": timestamp, "expires": expires, "damage": damage
+            "name": name, "id": id, "kind": kind, "timestamp": timestamp, "expires": expires,
+            "damage": damage
         }));
         rows.push(vec![name, id, timestamp, expires, damage.unwrap_or_default()]);
     }

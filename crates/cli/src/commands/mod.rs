@@ -33,6 +33,8 @@ pub enum Command {
     Tail(tail::Tail),
     /// Forget a named subscriber, which then holds back no expiry.
     Unsubscribe { table: String, name: String },
+    /// Forget a stopped writer's last batch and its offsets, so that it may begin again.
+    ResetWriter { table: String, name: String },
     /// Run SQL, or prompt for it.
     Sql(sql::Sql),
     /// Create a table from a file.
@@ -122,7 +124,7 @@ impl Command {
         match self {
             Sql(sql) => !sql.prompts(),
             Create(_) | Append(_) | Import(_) | Restore(_) | Rename { .. } | Drop { .. } => true,
-            Upsert(_) | Adopt(_) | Undrop(_) | Pin(_) | Unpin { .. } => true,
+            Upsert(_) | Adopt(_) | Undrop(_) | Pin(_) | Unpin { .. } | ResetWriter { .. } => true,
             Grant(_) | Revoke(_) | Group(_) => true,
             Grants(list) => list.confirm,
             _ => false,
@@ -147,6 +149,7 @@ impl Command {
             Self::Scan(command) => command.run(context).await,
             Self::Tail(command) => command.run(context).await,
             Self::Unsubscribe { table, name } => tail::unsubscribe(context, &table, &name).await,
+            Self::ResetWriter { table, name } => write::reset_writer(context, &table, &name).await,
             Self::Sql(command) => command.run(context).await,
             Self::Create(command) => command.run(context).await,
             Self::Append(command) => command.append(context).await,

@@ -258,3 +258,8 @@ pub async fn resolve(context: &Context, id: CommitId) -> Result<()> {
     };
     context.print(json!({ "saved": commit.is_some(), "commit": commit.map(commit_json) }), text)
 }
+
+pub async fn reset_writer(context: &Context, table: &str, name: &str) -> Result<()> {
+    let version = context.lake()?.table(table).await?.reset_writer(name).await?.version;
+    context.print_saved(json!({"reset": name, "version": version}), format!("reset {name}"))
+}

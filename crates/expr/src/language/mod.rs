@@ -62,7 +62,7 @@ pub use keys::{computing, name_keys};
 pub use last::last_touches;
 pub use order::sort_key;
 pub use outline::{outline, outline_of};
-pub use parse::{parse, tidy, tidy_with};
+pub use parse::{check_size, parse, tidy, tidy_with};
 pub use parts::require;
 pub use peers::{Purpose, unify};
 pub use planner::{session, unwound};

@@ -51,6 +51,14 @@ pub fn tidy_with<S: Visit + VisitMut>(
     sql: &mut S,
     bind: impl FnOnce(&mut S) -> Result<()>,
 ) -> Result<usize> {
+    let connectives = check_size(sql)?;
+    bind(sql)?;
+    let _ = walk::expressions_mut(sql, reparse);
+    clauses::check(sql).and_then(|()| doubling::prepare(sql)).map(|()| connectives)
+}
+
+/// Refuses SQL that is too deep to plan, and counts its ANDs and ORs.
+pub fn check_size(sql: &mut impl VisitMut) -> Result<usize> {
     let mut tidy = Tidy::default();
     let _ = walk::visit_mut(sql, &mut tidy);
     let problem = if tidy.relations > MOST_RELATIONS {
@@ -58,11 +66,7 @@ pub fn tidy_with<S: Visit + VisitMut>(
     } else if !tidy.cut_off.is_empty() {
         format!("it nests more than {DEEPEST} deep")
     } else {
-        bind(sql)?;
-        let _ = walk::expressions_mut(sql, reparse);
-        return clauses::check(sql)
-            .and_then(|()| doubling::prepare(sql))
-            .map(|()| tidy.connectives);
+        return Ok(tidy.connectives);
     };
     // Even dropping it whole could overflow the stack.
     while !(tidy.cut_off.is_empty() && tidy.cut_off_queries.is_empty()) {

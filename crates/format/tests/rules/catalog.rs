@@ -112,7 +112,7 @@ fn a_verdict_checks_the_names() {
     let mut refusal = |table, from: Option<&str>, to: Option<&str>| {
         client += 1;
         let (table, from, to) = (TableId(table), from.map(Into::into), to.map(Into::into));
-        let naming = Some(Naming { table, from, to, retention: None, dropped_at: None });
+        let naming = Some(Naming { from, to, ..Naming::new(table, None, None) });
         lake.submit(&Request::Propose(Proposal { naming, ..proposal(client, &[]) }));
         match ruling(&lake, client).unwrap() {
             Ruling::Refuse(refusal) => Some(refusal),

@@ -46,7 +46,7 @@ fn name_at(lake: &mut Log, second: u64, table: u64, from: Option<&str>, to: Opti
     let ruling = Ruling::Commit {
         time: at(second),
         places: [].into(),
-        naming: Some(Naming { table, from, to, retention: None, dropped_at: None }.into()),
+        naming: Some(Naming { from, to, ..Naming::new(table, None, None) }.into()),
     };
     let verdict = Verdict { txn: txn(second, 0), position: lake.state.position + 1, ruling };
     lake.write(at(second), |_, _| vec![Record::Verdict(verdict, [].into())]);

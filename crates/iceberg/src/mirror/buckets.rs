@@ -17,7 +17,7 @@ pub type Partition = Vec<Option<u64>>;
 pub struct Field {
     id: i64,
     name: String,
-    source: ColumnId,
+    pub source: ColumnId,
     /// The id under which a file's bounds hold its number.
     bounds: ColumnId,
     pub count: u32,

@@ -85,9 +85,18 @@ impl Folder<'_> {
     }
 
     pub async fn adopt(self, shape: &Shape, uploads: &[Upload]) -> Result<Adopted> {
+        self.adopt_as((shape, shape), uploads).await
+    }
+
+    /// The same for files that number the same columns otherwise.
+    pub async fn adopt_as(
+        self,
+        (theirs, shape): (&Shape, &Shape),
+        uploads: &[Upload],
+    ) -> Result<Adopted> {
         let (mut claims, options) = (Vec::new(), WriteOptions::of(shape.definition())?);
         let mut writer = Writer::new(self.lake.folder(self.table).await?, shape.clone(), options)?;
-        let mut batches = self.read(Reader::new(shape, &shape.names(), None)?, uploads);
+        let mut batches = self.read(Reader::new(theirs, &theirs.names(), None)?, uploads);
         while let Some(batch) = batches.try_next().await.map_err(refuse)? {
             writer.write(&batch).await?;
             if !shape.definition().key.is_empty() {

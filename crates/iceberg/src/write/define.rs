@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use arrow::datatypes::{Field as ArrowField, Schema as ArrowSchema};
+use arrow::datatypes::Field as ArrowField;
 use itertools::Itertools;
 use ledgerline::{Definition, Error, TableOptions};
 use ledgerline_data::{define, evolve};
@@ -22,6 +22,13 @@ pub fn create(
     order: Option<&SortOrder>,
     given: &Properties,
 ) -> Result<Definition> {
+    let options = options(schema, spec, given)?;
+    let mut definition = define(&schema.to_arrow()?, &options)?;
+    keep_notes(schema, order, &mut definition).map(|()| definition)
+}
+
+/// The key, the partitions and the properties that a request asks for.
+pub fn options(schema: &Schema, spec: Option<&Spec>, given: &Properties) -> Result<TableOptions> {
     let mut properties = given.clone();
     properties.remove(FORMAT_VERSION);
     let named = given.get(PARTITION_BY).into_iter().flat_map(|by| by.split(PARTITION_SEPARATOR));
@@ -31,12 +38,12 @@ pub fn create(
     let key: Vec<_> = key.collect::<Result<_>>()?;
     properties.retain(|name, _| !properties::is_derived(name));
     properties.retain(|name, value| key.is_empty() || !properties::is_default(name, value));
-    let options = TableOptions { partition_by, key, properties, ..TableOptions::default() };
-    let fields = schema.fields.iter().map(Column::to_arrow).collect::<Result<Vec<_>>>()?;
-    let mut definition = define(&ArrowSchema::new(fields), &options)?;
-    keep_comments(schema, &mut definition)?;
-    order.map(|order| order.keep(schema, &mut definition)).transpose()?;
-    Ok(definition)
+    Ok(TableOptions { partition_by, key, properties, ..TableOptions::default() })
+}
+
+pub fn keep_notes(schema: &Schema, order: Option<&SortOrder>, to: &mut Definition) -> Result<()> {
+    keep_comments(schema, to)?;
+    order.map_or(Ok(()), |order| order.keep(schema, to))
 }
 
 fn partition(schema: &Schema, field: &PartitionField) -> Result<String> {

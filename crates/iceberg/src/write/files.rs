@@ -86,6 +86,13 @@ impl FileEdit {
         self.deletes.is_empty().then_some(()).ok_or_else(refusal)
     }
 
+    /// For a commit that replaces its table, and so must list no file of the old one.
+    pub fn check_lists_only_its_own(&self) -> Result<()> {
+        self.check_has_no_deletes()?;
+        let is_new = self.listed_before == 0 && self.removed.is_empty();
+        is_new.then_some(()).ok_or_else(|| invalid("a replace can keep no file of the table's"))
+    }
+
     /// It goes by rows, since servers may show one version in different files.
     pub async fn check_leaves_out_nothing(&self, parent: &TableView) -> Result<()> {
         match i128::from(parent.scan(None, None)?.count().await?) == self.listed_before {
@@ -182,9 +189,13 @@ impl Folder<'_> {
 /// The rest of a URI, if it stays inside a folder however a store reads it.
 pub fn within<'a>(uri: &'a str, folder: &str) -> Result<&'a str> {
     let is_plain = |part: &str| {
+        // A replace writes into folders such as `depot=new+york%2F5`, which must not unescape to a `..`.
+        let may_escape =
+            part.contains('=') && !part.contains("..") && !part.to_lowercase().contains("%2e");
+        let marks: &[u8] = if may_escape { b"-_.=%+*" } else { b"-_.=" };
         !part.is_empty()
             && !part.starts_with('.')
-            && part.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.=".contains(&byte))
+            && part.bytes().all(|byte| byte.is_ascii_alphanumeric() || marks.contains(&byte))
     };
     let path = uri.strip_prefix(folder).filter(|path| path.split('/').all(is_plain));
     path.ok_or_else(|| invalid(format!("{uri} is not a plain path within {folder}")))
@@ -197,6 +208,10 @@ mod tests {
     #[test]
     fn no_path_leaves_the_folder() {
         assert_eq!(within("s3://b/t/v1/0-a.parquet", "s3://b/t/").unwrap(), "v1/0-a.parquet");
+        assert!(within("s3://b/t/d=a+b%2F/0.parquet", "s3://b/t/").is_ok());
+        for path in ["t/d=%2F..%2F..%2Fu/x", "t/d=%2F%2E%2E%2F.%2e/x"] {
+            assert!(within(&format!("s3://b/{path}"), "s3://b/t/").is_err(), "{path}");
+        }
         for path in ["u/x", "t/../u/x", "t/%2e%2e/u/x", "t//x", "t/a\\..\\x", "t/", "t/./x"] {
             assert!(within(&format!("s3://b/{path}"), "s3://b/t/").is_err(), "{path}");
         }

@@ -14,6 +14,7 @@ mod positions;
 pub mod protocol;
 mod range;
 mod repeat;
+mod replace;
 mod required;
 mod rewrite;
 mod rows;
@@ -196,6 +197,10 @@ impl Catalog {
                 return self.finish_creating(name, Wish::new(request.updates)?, sender.0).await;
             }
             let now = self.view(name, &NOW).await?;
+            if request.replaces() {
+                let replace = Box::pin(self.replace(&now, request, sender));
+                return replace.await.map_err(Failure::of_commit);
+            }
             let edit = self.edit(&now, request, sender).await.map_err(Failure::of_commit)?;
             Ok((now.table().id(), self.finish(Vec::from_iter(edit)).await?))
         };

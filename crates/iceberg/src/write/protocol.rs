@@ -161,6 +161,12 @@ pub enum Update {
     Other,
 }
 
+impl Update {
+    pub fn removes_main(&self) -> bool {
+        matches!(self, Self::RemoveSnapshotRef { ref_name } if ref_name == MAIN)
+    }
+}
+
 #[derive(Debug, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub struct NewSnapshot {

@@ -127,7 +127,7 @@ fn again(change: &Change, suffix: &str) -> Arc<Change> {
     Arc::new(again)
 }
 
-fn failure(error: Error) -> Failure {
+pub(super) fn failure(error: Error) -> Failure {
     match error {
         // To try again would not help.
         Error::Conflict { reason: Reason::Sequence, .. } => invalid(error),

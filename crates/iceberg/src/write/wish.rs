@@ -15,7 +15,8 @@ use crate::notes::SortOrder;
 use crate::properties::{self, Properties};
 use crate::schema::Schema;
 
-const NO_REPLACING: &str = "a table or schema cannot be replaced: overwrite, restore or drop it";
+const NO_REPLACING: &str =
+    "a table is replaced only by a request of its own, which sets its schema, partitions and order";
 
 #[derive(Debug, Default)]
 pub struct Wish {
@@ -35,6 +36,17 @@ pub struct Wish {
 
 impl Wish {
     pub fn new(updates: Vec<Update>) -> Result<Self> {
+        let wish = Self::of_replace(updates)?;
+        // Only the first snapshot of all has no parent. Taken as an append, this would keep old rows.
+        let restarts = |s: &NewSnapshot| s.parent_snapshot_id.is_none() && s.sequence_number > 1;
+        match wish.snapshots.iter().any(restarts) {
+            true => Err(unsupported(NO_REPLACING)),
+            false => Ok(wish),
+        }
+    }
+
+    /// One whose first snapshot need have no parent.
+    pub fn of_replace(updates: Vec<Update>) -> Result<Self> {
         let (mut wish, mut head, mut added_schema) = (Self::default(), None, None);
         let mut added_order = None::<SortOrder>;
         for update in updates {
@@ -95,11 +107,6 @@ impl Wish {
         {
             return Err(unsupported("history is one line: nothing can be staged or rolled back"));
         }
-        // Only the first snapshot of all has no parent. Taken as an append, this would keep old rows.
-        let restarts = |s: &NewSnapshot| s.parent_snapshot_id.is_none() && s.sequence_number > 1;
-        if self.snapshots.iter().any(restarts) {
-            return Err(unsupported(NO_REPLACING));
-        }
         if self.summaries("operation").any(|operation| operation == "replace") {
             return Err(unsupported(
                 "files are rewritten by `ledgerline compact`, which keeps row ids",
@@ -128,6 +135,16 @@ impl Wish {
         let earlier = |id| u32::try_from(id).ok().filter(|id| Some(*id) < current);
         let refusal = || unsupported(NO_REPLACING);
         self.earlier_schema.map(|id| earlier(id).ok_or_else(refusal)).transpose()
+    }
+
+    /// The revision whose schema it names, if it brings none.
+    pub fn schema_named(&self) -> Option<u32> {
+        self.earlier_schema?.try_into().ok()
+    }
+
+    /// Whether it names the table's present sort order.
+    pub fn keeps_order(&self) -> bool {
+        self.kept_order.is_some()
     }
 
     pub fn summaries(&self, key: &str) -> impl Iterator<Item = &String> {

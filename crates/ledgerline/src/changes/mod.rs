@@ -26,6 +26,7 @@ pub(crate) use self::columns::ColumnChange;
 use self::label::Updated;
 pub use self::split::ChangeSplit;
 pub(crate) use self::split::new_bytes;
+use crate::replace::no_changes_across;
 use crate::subscribe::Done;
 use crate::{Error, LiveFile, Operation, Result, Table, TableView, Target, Version, invalid};
 
@@ -70,6 +71,10 @@ impl Table {
         let (first, through) = futures::try_join!(self.view(Target::Version(after)), last)?;
         if after > through.version() {
             return Err(invalid(format!("version {after} is later than {}", through.version())));
+        }
+        if first.definition().replaced_at != through.definition().replaced_at {
+            let last = self.head_through(through.version()).await?.state.table.replaced_at;
+            return Err(no_changes_across(self.name(), last));
         }
         let earlier = match self.check_columns(&first, &through).await {
             Ok(earlier) => earlier,

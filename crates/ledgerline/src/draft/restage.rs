@@ -24,7 +24,7 @@ impl Destination {
         from.require_own(self.table())?;
         let to = self.table().destination().await?;
         let now = to.definition();
-        let unrestored = Definition { reverted_at: 0, ..Definition::clone(now) };
+        let unrestored = Definition { reverted_at: now.replaced_at, ..Definition::clone(now) };
         let then = from.definition().revision;
         let takes_keys = |it: &Definition| staged.by_key.is_none() || it.accepts_keys(then);
         let takes_rows = |it: &Definition| {

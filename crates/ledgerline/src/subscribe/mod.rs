@@ -18,6 +18,7 @@ use tokio::sync::Mutex;
 pub(crate) use self::named::Done;
 use self::named::Named;
 use crate::changes::{ColumnChange, may_change_rows, names_of, new_bytes};
+use crate::replace::no_changes_across;
 use crate::{Changes, Error, Operation, Result, Shape, Table, TableView, Target, Version};
 
 /// The commits of one [`Changes`] add no more than this, unless the first does alone.
@@ -245,6 +246,9 @@ impl Subscription {
         let (Some(last), count) = (commits.last().cloned(), commits.len()) else { return Ok(None) };
         let quiet = commits.iter().take_while(|it| !may_change_rows(it)).count().min(count - 1);
         last.change.definition.iter().try_for_each(|next| next.check_readable())?;
+        if last.change.replaces_table() {
+            return Err(no_changes_across(self.table.name(), last.mark.version));
+        }
         let changed = self.changed_by(&last);
         if !changed.is_empty() && last.mark.version > self.accepted {
             let (table, version) = (self.table.name().to_owned(), last.mark.version);

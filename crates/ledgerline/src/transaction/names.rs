@@ -52,7 +52,7 @@ impl Names {
             return Ok((*self.0.lock().used.entry(name.to_owned()).or_insert(found), true));
         }
         let (catalog, time) = self.instant(lake, cut.get(lake).await?, Some(name)).await?;
-        Ok((catalog.table_at(name, time)?, false))
+        Ok((catalog.only_table_at(name, time)?, false))
     }
 
     /// Has a name stand for the table that a snapshot found by it.

@@ -59,7 +59,7 @@ impl Cut {
     /// The table that has this name in it.
     pub async fn table(&self, name: &str) -> Result<TableId> {
         let (catalog, time) = self.catalog_for([name.to_owned()].into()).await?;
-        catalog.table_at(name, time)
+        catalog.only_table_at(name, time)
     }
 
     /// One table. Asking later may bring more of its single-table commits, so keep the answer.

@@ -27,8 +27,13 @@ public class Trino {
         for (String line; (line = requests.readLine()) != null; ) {
             Map<String, Object> reply;
             try {
-                var rows = trino.execute(json.readValue(line, String[].class)[1]).getMaterializedRows();
-                reply = Map.of("result", rows.stream().map(MaterializedRow::getFields).toList());
+                var request = json.readValue(line, String[].class);
+                if (request[0].equals("port")) {
+                    reply = Map.of("result", trino.getCoordinator().getBaseUrl().getPort());
+                } else {
+                    var rows = trino.execute(request[1]).getMaterializedRows();
+                    reply = Map.of("result", rows.stream().map(MaterializedRow::getFields).toList());
+                }
             } catch (RuntimeException error) {
                 reply = Map.of("error", Throwables.getCausalChain(error).toString());
             }

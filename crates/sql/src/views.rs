@@ -1,0 +1,180 @@
+//! Reading views. Each becomes a subquery, so that a statement knows of nothing but tables.
+//!
+//! A statement is first tried as if it had none, and so pays for no look at their names.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use datafusion::sql::sqlparser::ast::{self, Query, SetExpr, TableFactor, VisitMut};
+use futures::future::{BoxFuture, try_join_all};
+use ledgerline::{Error, Lake, NamedView, Reason, Result, Target};
+use ledgerline_expr::language::check_size;
+use ledgerline_format::OWN_DIALECT;
+
+use crate::engine::{Engine, template};
+use crate::relations::{each_table, lake_name, resolve, set_apart};
+use crate::stack::MOST_CONNECTIVES;
+use crate::statement::parse_query;
+use crate::tables::{Scope, Wanted, alias_of, quoted};
+use crate::{invalid, unsupported};
+
+const DEEPEST: usize = 32;
+
+/// A view, and its query with no view in it.
+#[derive(Clone, Debug)]
+pub struct Expanded {
+    pub view: NamedView,
+    pub query: Box<Query>,
+}
+
+/// The views that a statement reads, through each other too.
+#[derive(Debug, Default)]
+pub struct Views {
+    pub found: BTreeMap<String, Expanded>,
+    /// The names that those read, for which no frame may stand.
+    pub within: BTreeSet<String>,
+}
+
+impl Views {
+    /// Puts queries in the place of the views that some SQL reads, unless a frame has their name.
+    pub async fn expand(
+        sql: &mut (impl VisitMut + Send),
+        frames: &BTreeSet<String>,
+        (lake, scope): (&Lake, &Scope),
+    ) -> Result<Self> {
+        let mut finder = Finder { lake, scope, looked_up: BTreeMap::new(), views: Self::default() };
+        set_apart(sql, "");
+        let names = &names_in(sql)? - frames;
+        finder.find(names.clone(), Vec::new()).await?;
+        finder.views.put_in(sql, &names).map(|()| finder.views)
+    }
+
+    fn put_in(&self, sql: &mut impl VisitMut, names: &BTreeSet<String>) -> Result<()> {
+        each_table(sql, |factor| {
+            let TableFactor::Table { name, alias, version, .. } = factor else { return Ok(()) };
+            let name = lake_name(name)?;
+            let Some(found) = self.found.get(&name).filter(|_| names.contains(&name)) else {
+                return Ok(());
+            };
+            if version.is_some() {
+                let advice = "read it from a snapshot of that time";
+                return Err(invalid(format!("{name:?} is a view, which takes no AS OF: {advice}")));
+            }
+            let (subquery, alias) = (found.query.clone(), alias.take());
+            let alias = alias.or_else(|| Some(alias_of(&name)));
+            *factor = TableFactor::Derived { lateral: false, subquery, alias, sample: None };
+            Ok(())
+        })?;
+        match check_size(sql) {
+            Ok(connectives) if connectives <= MOST_CONNECTIVES => Ok(()),
+            Ok(_) => Err(unsupported("a statement whose views have so many ANDs and ORs")),
+            Err(error) => Err(invalid(format!("with its views spelt out, {error}"))),
+        }
+    }
+
+    /// Fails unless they go with the tables that `engine` has just been given.
+    pub async fn check(&self, lake: &Lake, scope: &Scope, engine: &Engine) -> Result<()> {
+        self.check_unchanged(lake, scope).await?;
+        // Within an expression, a column that a view has lost might be taken for one of the outer query's.
+        for (name, Expanded { query, .. }) in &self.found {
+            let mut alone = ast::Statement::Query(query.clone());
+            Wanted::by(&mut alone)?;
+            engine.plan(alone).await.map_err(|error| {
+                invalid(format!("the view {name:?} no longer fits what it reads: {error}"))
+            })?;
+        }
+        Ok(())
+    }
+
+    /// If none has changed, they are of one snapshot with all that was read since they were found.
+    pub async fn check_unchanged(&self, lake: &Lake, scope: &Scope) -> Result<()> {
+        let check = async |(name, Expanded { view, .. }): (&String, &Expanded)| match look_up(
+            lake, scope, name,
+        )
+        .await?
+        {
+            Some(now) if (now.id(), now.version()) == (view.id(), view.version()) => Ok(()),
+            now => {
+                let version = now.map_or(view.version(), |it| it.version());
+                Err(Error::conflict(name, version, Reason::Definition))
+            }
+        };
+        try_join_all(Vec::from_iter(self.found.iter().map(check))).await.map(drop)
+    }
+}
+
+/// The view with this name, if that is a view's.
+pub async fn look_up(lake: &Lake, scope: &Scope, name: &str) -> Result<Option<NamedView>> {
+    if let Scope::Snapshot(snapshot) = scope {
+        return Ok(snapshot.sql_views().get(name).cloned());
+    }
+    match lake.sql_view(name, Target::Latest).await {
+        Err(Error::NotFound(_) | Error::InvalidInput(_)) => Ok(None),
+        found => found.map(Some),
+    }
+}
+
+fn names_in(sql: &mut impl VisitMut) -> Result<BTreeSet<String>> {
+    let mut names = BTreeSet::new();
+    each_table(sql, |factor| {
+        if let TableFactor::Table { name, .. } = factor {
+            names.extend(Some(lake_name(name)?).filter(|it| !it.contains('@')));
+        }
+        Ok(())
+    })?;
+    Ok(names)
+}
+
+struct Finder<'a> {
+    lake: &'a Lake,
+    scope: &'a Scope,
+    looked_up: BTreeMap<String, Option<NamedView>>,
+    views: Views,
+}
+
+impl Finder<'_> {
+    /// Expands those of these names that are views. They are read by the views in `path`.
+    fn find(&mut self, names: BTreeSet<String>, path: Vec<String>) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            if let Some(name) = path.iter().find(|it| names.contains(*it)) {
+                return Err(invalid(format!("the view {name:?} reads itself")));
+            } else if path.len() > DEEPEST {
+                return Err(unsupported(format!("nesting more than {DEEPEST} views")));
+            }
+            let new = Vec::from_iter(names.iter().filter(|it| !self.looked_up.contains_key(*it)));
+            let looks = new.iter().map(|name| look_up(self.lake, self.scope, name));
+            let found = try_join_all(Vec::from_iter(looks)).await?;
+            self.looked_up.extend(new.into_iter().cloned().zip(found));
+            for name in names {
+                let view = self.looked_up.get(&name).cloned().flatten();
+                let Some(view) = view.filter(|_| !self.views.found.contains_key(&name)) else {
+                    continue;
+                };
+                let mut query = query_of(&view)?;
+                let read = names_in(&mut *query)?;
+                self.find(read.clone(), [&path[..], std::slice::from_ref(&name)].concat()).await?;
+                self.views.put_in(&mut *query, &read)?;
+                self.views.within.extend(read);
+                self.views.found.insert(name, Expanded { view, query });
+            }
+            Ok(())
+        })
+    }
+}
+
+/// A view gives the columns that it was saved with, even if a `*` in it has come to mean more.
+fn query_of(view: &NamedView) -> Result<Box<Query>> {
+    let (name, query) = (view.name(), view.query());
+    let mut subquery = parse_query(query.text(name, OWN_DIALECT)?)?;
+    set_apart(&mut *subquery, name);
+    resolve(&mut *subquery, &query.namespace)?;
+    let mut outer = template("SELECT 1 FROM t")?;
+    if let SetExpr::Select(select) = &mut *outer.body {
+        let column = |it: &ledgerline_format::Field| ast::Expr::Identifier(quoted(&it.name));
+        let columns = view.definition().fields.iter().map(column);
+        select.projection = columns.map(ast::SelectItem::UnnamedExpr).collect();
+        let alias = Some(alias_of(name));
+        select.from[0].relation =
+            TableFactor::Derived { lateral: false, subquery, alias, sample: None };
+    }
+    Ok(outer)
+}
