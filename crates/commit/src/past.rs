@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_bucket::Objects;
 use ledgerline_format::backup::Round;
@@ -29,6 +30,8 @@ const PRESENT: Duration = Duration::from_secs(60);
 const IN_STEP: Duration = Duration::from_millis(500);
 /// The writers of a busy log close a time within this long, unasked.
 const BUSY: Duration = Duration::from_secs(1);
+/// A reader asks a relay beside its own write once that has taken longer than a denial does.
+const OWN_TRY: Duration = Duration::from_secs(4);
 /// Each read after the third needs a change of names to have landed meanwhile.
 const MOST_READS: usize = 7;
 /// A relay closes only so many logs a second, for all its readers.
@@ -179,19 +182,39 @@ impl Writer {
             return Ok(true);
         }
         self.objects().require_upgraded().await?;
+        let deadline = Instant::now() + self.options().timeout;
+        let by_route = |why: Error| {
+            let logs = &logs;
+            Box::pin(
+                async move { close_each(logs, |it| self.close_by_route(it, time, &why)).await },
+            )
+        };
+        // While a node of the store is away, no write is denied for certain. So a process whose own
+        // write gets nowhere asks for help too.
+        let is_helped = || by_route(still_open()).map(|closed| closed == Ok(true));
+        let written = tokio::select! {
+            biased;
+            written = self.close_by_writing(&logs, time) => written,
+            true = sleep(OWN_TRY).then(|()| is_helped()) => return Ok(true),
+        };
+        match written {
+            Err(denial @ (Error::Denied(_) | Error::Unsupported(_))) => by_route(denial).await,
+            Err(Error::Unavailable(_)) if timeout_at(deadline, is_helped()).await == Ok(true) => {
+                Ok(true)
+            }
+            written => written,
+        }
+    }
+
+    async fn close_by_writing(&self, logs: &BTreeSet<LogId>, time: Time) -> Result<bool> {
         // A denial may pass. But one that has lasted once is not waited out again.
         let written = if self.0.was_denied.load(Relaxed) && self.objects().refuses_a_write().await {
             Err(Error::Denied("the bucket refuses its writes".to_owned()))
         } else {
-            close_each(&logs, |log| self.close_log(log, time)).await
+            close_each(logs, |log| self.close_log(log, time)).await
         };
         self.0.was_denied.store(matches!(written, Err(Error::Denied(_))), Relaxed);
-        match &written {
-            Err(denial @ (Error::Denied(_) | Error::Unsupported(_))) => {
-                close_each(&logs, |log| self.close_by_route(log, time, denial)).await
-            }
-            _ => written,
-        }
+        written
     }
 
     /// Believes only the log, so that whoever it asks can cost it nothing but time.

@@ -4,6 +4,7 @@ import contextlib
 import email.utils
 import json
 import os
+import socket
 import subprocess
 import sys
 import threading
@@ -452,6 +453,25 @@ def test_a_relay_closes_a_past_time_for_a_reader_that_may_not_write(uri):
     with Server("--lake", uri, "relay") as relay, opened_through(uri, read_only) as reader:
         relay.wait_until_healthy()
         assert read_beside_a_stalled_commit(uri, reader) == ([1], [1])
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_a_relay_closes_it_while_a_node_of_the_store_is_away(uri: str, is_frozen: bool) -> None:
+    """The reader's own write is then never refused for certain, as that node might have agreed."""
+    with ll.open(uri) as lake:
+        lake.create_table("t", SCHEMA).append(rows(1))
+    with (
+        Server("--lake", uri, "relay") as relay,
+        gateway(os.environ["AWS_ENDPOINT_URL"].split(",")[0], read_only) as url,
+        socket.socket() as away,
+    ):
+        relay.wait_until_healthy()
+        away.bind(("127.0.0.1", 0))
+        if is_frozen:
+            away.listen()
+        nodes = {"endpoint": f"{url},http://127.0.0.1:{away.getsockname()[1]}"}
+        table = ll.open(uri, storage_options=nodes, timeout=30).table("t")
+        assert ids(table.scan(as_of=datetime.now(UTC))) == [1]
 
 
 @pytest.mark.xfail(
