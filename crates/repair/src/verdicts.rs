@@ -37,9 +37,32 @@ impl Repair {
                 // A verdict may give its part a place past the log's new end (R21).
                 let head = self.append(table.into(), &head, notes).await?;
                 self.heads.insert(table, head);
+            } else if has_lake && self.ends_before_a_place(table, &head).await? {
+                let head = self.append(table.into(), &head, notes).await?;
+                self.heads.insert(table, head);
+                let label = self.label(table);
+                self.did(format!(
+                    "the log of {label} has lost segments that had no receipts, and goes on without \
+                     them. It shows the transactions that were saved before them again"
+                ));
             }
         }
         Ok(())
+    }
+
+    /// Whether a verdict places one of a table's open parts past the end of its log (R21).
+    async fn ends_before_a_place(&self, table: TableId, head: &Head) -> Result<bool> {
+        let parts = Vec::from_iter(head.state.open_parts().filter_map(Entry::undecided));
+        if parts.is_empty() {
+            return Ok(false);
+        }
+        let log = self.logs.log(table);
+        let verdicts = self.logs.verdicts_on(&log, &parts, true).await?;
+        let places = verdicts.iter().filter_map(|verdict| {
+            head.state.open_parts().find(|it| it.txn() == Some(verdict.txn))?.place_by(verdict)
+        });
+        // Only a head that is read after a verdict must have reached its place.
+        Ok(places.max() > Some(log.refresh().await?.state.position))
     }
 
     /// Tells of the parts whose verdicts, if they had any, no table had noted.

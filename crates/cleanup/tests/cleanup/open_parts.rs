@@ -233,6 +233,19 @@ async fn a_repair_places_a_part_whose_verdict_names_a_lost_position() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_repair_places_such_a_part_though_only_its_verdict_tells_of_the_loss() {
+    let world = World::new(Profile::None, 1);
+    let (steps, place) = left_open(&world).await;
+    world.memory.delete(&[layout::segment(steps.tables[0].into(), place)]).await.unwrap();
+
+    let mend = async || repair(&world.process(Via::Direct).writer, false).await.unwrap();
+    let report = mend().await;
+    assert_eq!(versions(&read_only(&world)).await.unwrap(), [3, 1]);
+    assert_eq!((report.repaired.len(), report.unrepaired.len()), (1, 0), "{report:?}");
+    assert!(mend().await.repaired.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_part_that_an_earlier_release_left_open_is_refused_to_readers_until_the_upgrade() {
     let world = World::new(Profile::None, 1);
     left_open_by_an_earlier_release(older(&world)).await;
