@@ -45,7 +45,7 @@ pub struct Relay {
     pub(crate) admission: Admission,
     intake: Intake,
     closer: Closer,
-    staged: Staged,
+    pub(crate) staged: Staged,
     pub(crate) reads: Arc<Reads>,
 }
 

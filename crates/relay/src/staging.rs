@@ -28,7 +28,7 @@ const OVERHEAD: usize = 256;
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
 
 /// The files that a relay holds for parts that have yet to come.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Staged(Arc<Mutex<Files>>);
 
 #[derive(Debug, Default)]
@@ -36,6 +36,7 @@ struct Files {
     held: BTreeMap<(TableId, FileName), (Content, Instant)>,
     bytes: usize,
     is_swept: bool,
+    filled_parts: u64,
 }
 
 fn weight(content: &Content) -> usize {
@@ -76,7 +77,14 @@ impl Staged {
         {
             let mut files = self.0.lock();
             Arc::make_mut(change).fill(|name| files.take((table, name)));
+            files.filled_parts += u64::from(!change.is_hollow());
         }
+    }
+
+    /// How many parts have found all their files here.
+    #[cfg(feature = "http")]
+    pub fn filled_parts(&self) -> u64 {
+        self.0.lock().filled_parts
     }
 }
 

@@ -92,7 +92,7 @@ class Client:
     ):
         prefix = "read_only_" if read_only else ""
         options = {key: place.keys[prefix + key] for key in ("access_key_id", "secret_access_key")}
-        options |= {"endpoint": place.endpoints, "region": "us-east-1"}
+        options |= {"endpoint": place.listed(), "region": "us-east-1"}
         self.lake = ll.open(place.uri, options, create=create, via=via, timeout=timeout)
         self.note = recorder.note
         self.via, self.role, self._tables = via, role, {}

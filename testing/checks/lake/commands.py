@@ -15,7 +15,7 @@ from .. import record
 from ..rig import faults
 from ..rig.cluster import Cluster
 from ..rig.process import FAKETIME, Process, wait_until
-from . import crowds, load, losses, sequences, subscribers, tables, upkeep, zombies
+from . import counters, crowds, load, losses, sequences, subscribers, tables, upkeep, zombies
 from .marks import Marks
 from .verify import faces_that_saved, verify
 
@@ -29,6 +29,8 @@ def add_commands(command):
     whole.epilog = f"More faults, for all of which `meddling` stands: {', '.join(faults.MEDDLING)}"
     whole.epilog += f". And these: {', '.join(faults.GATEWAY + faults.RESTARTS)}"
     whole.add_argument("--relays", type=int, default=2)
+    whole.add_argument("--vouchers", action="store_true", help="prove rights to them by vouchers")
+    whole.add_argument("--staging", action="store_true", help="demand rows that are staged at them")
     whole.add_argument("--maintainers", type=int, default=0)
     whole.add_argument("--stragglers", type=int, default=0, help="readers' processes on slow links")
     whole.add_argument("--leap", type=float, help="after so many seconds, 9.5 minutes pass at once")
@@ -57,8 +59,8 @@ def add_commands(command):
 
 
 def _place(options):
-    catalogs = getattr(options, "catalogs", "")
-    return tables.Place(options.lake, options.endpoints, shared.keys(options), catalogs)
+    catalogs, vouches = getattr(options, "catalogs", ""), getattr(options, "vouchers", False)
+    return tables.Place(options.lake, options.endpoints, shared.keys(options), catalogs, vouches)
 
 
 def _starter(options, keys, folder, endpoints, stack):
@@ -99,8 +101,8 @@ def _server(options, cluster, name, verb, skewable=False):
     """Starts a relay, a catalog or a maintainer, and gives the URL by which others reach it."""
     keys, address = cluster.keys, next(cluster.addresses)
     url = f"http://{cluster.network.link('anyone', name, cluster.front(name, address))}"
-    place = tables.Place(options.lake, cluster.endpoints(name), keys)
-    env = (place.vouching() if verb == "relay" and options.followers else place).variables()
+    vouches = options.vouchers or (verb == "relay" and options.followers > 0)
+    env = tables.Place(options.lake, cluster.endpoints(name), keys, vouches=vouches).variables()
     env["LEDGERLINE_ICEBERG_TOKEN"] = keys["secret_access_key"]
     env["LEDGERLINE_ICEBERG_READ_TOKEN"] = keys["read_only_secret_access_key"]
     command = [options.binary, "--lake", options.lake, verb, "--listen", address]
@@ -166,6 +168,7 @@ def _under_faults(options, cluster, recorder):
         (relays, servers), sites = _servers(options, cluster), ["east", "west"]
         for server in relays + servers:
             stack.callback(server.kill)
+        has_met_its_aim = stack.enter_context(counters.noting(relays, recorder, options))
         endpoints = [cluster.endpoints(site) for site in sites]
         start = _starter(options, cluster.keys, cluster.folder, endpoints, stack)
         clients, undead, auditors = _clients(options, start, recorder)
@@ -187,6 +190,7 @@ def _under_faults(options, cluster, recorder):
         dealer.thaw_all()
         _await_zombies(undead, options, recorder, dealer.wait_until)
         _await_notes(options, cluster.folder, dealer.wait_until)
+        dealer.wait_until(has_met_its_aim, 300)
         dealer.rest(2 * options.calm)
         recorder.note("load ended")
         _note_crashes(clients + auditors + relays + servers, recorder)

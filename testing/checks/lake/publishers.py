@@ -92,7 +92,7 @@ class Publisher(Redoer):
         return self.client.lake.table(self._name)
 
     def _start(self, cast: list[str], stack: ExitStack) -> Process:
-        orders = {"lake": self.place.uri, "endpoints": self.place.endpoints, "cast": cast}
+        orders = {"lake": self.place.uri, "endpoints": self.place.listed(), "cast": cast}
         orders |= {"table": self._name, "copy": self._copy, "out": str(self._folder)}
         command, env = shared.child(self.place.keys, "lake-subscribers", json.dumps(orders))
         process = Process(cast[0], command, self._folder, env)

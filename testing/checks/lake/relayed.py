@@ -3,6 +3,7 @@
 import random
 from collections import Counter
 from collections.abc import Iterator
+from dataclasses import replace
 
 import ledgerline as ll
 
@@ -30,7 +31,7 @@ class Follower(Director):
 
     def __init__(self, place, recorder, options, number):
         super().__init__(place, recorder, options, number)
-        self._watched = gated(place, self._count).vouching()
+        self._watched = replace(gated(place, self._count), vouches=True)
         self._writer = Client(place, recorder, "direct").lake
         self._reader, self._log_reads = self._new_reader(), 0
 

@@ -5,7 +5,7 @@ Those with even numbers have a short retention and grace, and those with odd num
 
 import random
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import pyarrow as pa
 
@@ -34,19 +34,20 @@ class Place:
     endpoints: str
     keys: dict
     catalogs: str = ""
+    vouches: bool = False
 
     def variables(self):
         """The environment in which the `ledgerline` command reaches the store."""
         keys = {f"AWS_{k.upper()}": self.keys[k] for k in ("access_key_id", "secret_access_key")}
-        return keys | {"AWS_ENDPOINT_URL": self.endpoints, "AWS_REGION": "us-east-1"}
+        return keys | {"AWS_ENDPOINT_URL": self.listed(), "AWS_REGION": "us-east-1"}
 
-    def vouching(self) -> "Place":
-        """The same place, with the endpoint that all who list it sign their vouchers for.
+    def listed(self) -> str:
+        """The endpoints that Ledgerline is given. All who vouch sign for the one that they share.
 
         A relay takes a voucher only for an endpoint of its own, and each party here reaches the
         store by other addresses. Nothing can listen on port 0, so it leads round no partition.
         """
-        return replace(self, endpoints=f"{self.endpoints},http://127.0.0.1:0")
+        return f"{self.endpoints},http://127.0.0.1:0" if self.vouches else self.endpoints
 
     def s3(self):
         credentials = self.keys["access_key_id"], self.keys["secret_access_key"]

@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 import numpy as np
 
 from ..record import Report
-from . import rows
+from . import counters, rows
 from .history import Highest, History
 from .model import Model
 from .rate import WINDOW, Rate
@@ -469,6 +469,8 @@ def _doubts(history, trimmed):
         held, lasted = history.seconds_held(), ended["at"] - began["at"]
         if held > lasted / 2:
             yield f"the rig kept the maintainers frozen for {held:.0f} s of {lasted:.0f}"
+    for event in history.events["relays counted"]:
+        yield from counters.doubts(event)
     if history.events["held to the end"]:
         yield "the notes never caught up, so the maintainers missed the last calm"
     meddled = history.events["meddled"]
@@ -521,6 +523,8 @@ def _figures(history):
     figures.update(f"racing inserts: {it}" for e in history.events["inserts"] for it in e["told"])
     for event in history.events["tally"]:
         figures.update(event["counts"])
+    for event in history.events["relays counted"]:
+        figures.update(counters.figures(event))
     figures["reads by key"] = len(history.events["got"])
     figures["uploads that engines deleted"] = sum(e["files"] for e in history.events["tidied"])
     figures["past states read again"] = len(history.events["reread"])

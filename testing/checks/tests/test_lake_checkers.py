@@ -603,6 +603,18 @@ def test_a_run_that_missed_its_aim_does_not_pass():
     assert verify(record.events).show() == 2
 
 
+@pytest.mark.parametrize(
+    ("grants", "own_permits", "staged_parts", "code"), [(9, 1, 1, 0), (9, 5, 1, 2), (9, 1, 0, 2)]
+)
+def test_a_run_must_use_the_vouchers_and_the_staging_that_it_is_for(
+    grants: int, own_permits: int, staged_parts: int, code: int
+) -> None:
+    record = Record()
+    counts = {"grants": grants, "own_permits": own_permits, "staged_parts": staged_parts}
+    record.note("relays counted", 800, counts=counts, vouchers=True, staging=True)
+    assert verify(record.events).show() == code
+
+
 @pytest.mark.parametrize(("spells", "code"), [([(10, 30)], 0), ([(10, 30), (50, 90)], 2)])
 def test_a_run_whose_maintainers_were_mostly_frozen_does_not_pass(spells, code):
     record = Record()

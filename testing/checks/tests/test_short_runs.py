@@ -24,6 +24,8 @@ MEDDLED = "--keepers 1 --cold 1 --couriers 1 --historians 1 --doubters 2 --engin
 RACES = "--redoers 1 --flooders 1 --followers 1 --freeze 5"
 RACE_FAULTS = "kill_relay,freeze_relay,cut_off_relay,lost_replies,late_puts"
 OPENINGS = "--profile s3 --overtakers 1 --transactors 20 --freeze 5"
+VOUCHERS = "--vouchers --staging --relays 3 --rows 5000 --multi-table 0.5"
+VOUCHERS += " --profile s3 --transactors 20 --freeze 5"
 ROWS = "--engines 1 --row-changers 3 --changers 1 --maintainers 1 --freeze 5"
 ROW_FAULTS = "kill_server,freeze_server,lost_answers,calls_twice"
 RUNS = {
@@ -37,6 +39,7 @@ RUNS = {
     "races": f"{QUICK} {SMALL} {RACES} --faults {RACE_FAULTS}",
     "subscribers": f"{QUICK} {SMALL} --publishers 1 --freeze 5 --faults {RACE_FAULTS}",
     "openings": f"{QUICK} {SMALL} {OPENINGS} --faults {RACE_FAULTS}",
+    "vouchers": f"{QUICK} {SMALL} {VOUCHERS} --faults {RACE_FAULTS}",
     "backups": f"{QUICK} {SMALL} --copiers 1 --undroppers 2 --faults {NEWCOMER_FAULTS}",
     "veterans": f"{QUICK} {SMALL} --veterans 2 --twins 3 --freeze 5 --faults {RACE_FAULTS}",
     "uploads": f"{QUICK} {SMALL} --uploads --faults kill_node,lost_replies {ZOMBIES}",

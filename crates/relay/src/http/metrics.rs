@@ -12,6 +12,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 use crate::rights::Rights;
+use crate::staging::Staged;
 use crate::{Relay, Router};
 
 pub struct Metrics {
@@ -42,13 +43,14 @@ impl Metrics {
             relay.writer().clone(),
             relay.router().clone(),
             relay.rights.clone(),
+            relay.staged.clone(),
         )));
         (metrics, registry)
     }
 }
 
 #[derive(Debug)]
-struct Committers(Writer, Arc<Router>, Arc<Rights>);
+struct Committers(Writer, Arc<Router>, Arc<Rights>, Staged);
 
 impl Collector for Committers {
     fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
@@ -59,6 +61,7 @@ impl Collector for Committers {
             ("records", "Records written", &stats.records),
             ("inbox_slots_swept", "Posts taken from inboxes", &self.1.inbox().stats().taken),
             ("aborts", "Overdue transactions that it asked to abort", &stats.aborts),
+            ("grants", "Rights to write a log that callers have proved", &self.2.grants.count),
             (
                 "own_permits",
                 "Permits of writers whose vouchers did not serve",
@@ -68,6 +71,7 @@ impl Collector for Committers {
         ] {
             encode_metric(&mut encoder, name, help, ConstCounter::new(count.load(Relaxed)))?;
         }
-        Ok(())
+        let help = "Parts of transactions whose rows were staged here";
+        encode_metric(&mut encoder, "staged_parts", help, ConstCounter::new(self.3.filled_parts()))
     }
 }

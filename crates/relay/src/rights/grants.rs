@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join};
@@ -21,12 +23,17 @@ const RECHECKED_WITHIN: Duration = Duration::from_secs(1);
 
 /// Until when each caller may write each log.
 #[derive(Debug, Default)]
-pub(crate) struct Grants(Mutex<BTreeMap<[u8; 32], BTreeMap<LogId, Instant>>>);
+pub(crate) struct Grants {
+    /// How many it has given, for either kind of proof.
+    pub count: AtomicU64,
+    held: Mutex<BTreeMap<[u8; 32], BTreeMap<LogId, Instant>>>,
+}
 
 impl Grants {
     fn grant(&self, caller: CallerKey, log: LogId, until: Instant) -> Reply {
+        self.count.fetch_add(1, Relaxed);
         if let Some(caller) = caller {
-            let mut grants = self.0.lock();
+            let mut grants = self.held.lock();
             let held = grants.entry(caller).or_default().entry(log).or_insert(until);
             *held = until.max(*held);
         }
@@ -36,19 +43,19 @@ impl Grants {
     /// Whether the caller may write all of these logs.
     pub fn allow(&self, caller: CallerKey, logs: &[LogId]) -> bool {
         let (Some(caller), now) = (caller, Instant::now()) else { return true };
-        let grants = self.0.lock();
+        let grants = self.held.lock();
         logs.iter().all(|log| grants.get(&caller).and_then(|its| its.get(log)) > Some(&now))
     }
 
     /// Whether the caller has lately been granted any log. No other may make the relay hold a large call.
     #[cfg(feature = "http")]
     pub fn knows(&self, caller: &[u8; 32]) -> bool {
-        self.0.lock().contains_key(caller)
+        self.held.lock().contains_key(caller)
     }
 
     fn tidy(&self) {
         let now = Instant::now();
-        self.0.lock().retain(|_, logs| {
+        self.held.lock().retain(|_, logs| {
             logs.retain(|_, until| now < *until);
             !logs.is_empty()
         });
