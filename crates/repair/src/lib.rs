@@ -308,6 +308,7 @@ impl Repair {
         self.give_up_unread_verdicts().await?;
         Box::pin(self.suspend_grants()).await?;
         Box::pin(self.redo_namings()).await?;
+        Box::pin(self.release_held_commits()).await?;
         self.complete_transactions().await?;
         // While a transaction is in only some of its tables, `verify` must go on failing.
         if self.torn.is_empty() {

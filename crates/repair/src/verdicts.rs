@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_cleanup::last_transactions;
 use ledgerline_format::{
-    Checkpoint, Commit, Entry, LogId, Record, Request, Result, Ruling, State, TableId, TxnId,
-    Verdict, Version, layout,
+    Action, Checkpoint, Commit, Entry, LogId, Record, Request, Result, Ruling, State, TableId,
+    TxnId, Verdict, Version, layout,
 };
 use ledgerline_log::Head;
 
@@ -63,6 +63,34 @@ impl Repair {
         });
         // Only a head that is read after a verdict must have reached its place.
         Ok(places.max() > Some(log.refresh().await?.state.position))
+    }
+
+    /// Has the parts aborted that stand ahead of a noted commit, and whose own verdicts are lost.
+    ///
+    /// Until then, readers have that commit only in its other tables. Verdicts come in the order of
+    /// their parts (R5), so a sound lake has no such part.
+    pub(super) async fn release_held_commits(&mut self) -> Result<()> {
+        let holds_a_commit = |head: &Head| {
+            let mut verdicts = head.state.queue.iter().filter_map(|it| it.verdict.as_ref());
+            verdicts.any(|it| matches!(it.ruling, Ruling::Commit { .. }))
+        };
+        // A record would end a backup.
+        let is_backup = self.logs.objects().is_backup();
+        for (table, head) in self.heads.clone() {
+            let log = self.logs.log(table);
+            if is_backup
+                || !holds_a_commit(&head)
+                || !holds_a_commit(&*self.logs.settled(&log).await?)
+            {
+                continue;
+            }
+            // Any answer comes once all that is ahead has a verdict (R6).
+            let _ = self.writer.record(table.into(), Action::Nothing).await?;
+            self.heads.insert(table, log.refresh().await?);
+            let label = self.label(table);
+            self.did(format!("{label} shows the saved transactions that stood behind lost ones"));
+        }
+        Ok(())
     }
 
     /// Tells of the parts whose verdicts, if they had any, no table had noted.

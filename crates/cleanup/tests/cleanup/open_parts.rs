@@ -9,7 +9,7 @@ use ledgerline_cleanup::{Options, UpgradeOptions, upgrade, vacuum_table};
 use ledgerline_commit::Saved;
 use ledgerline_format::{
     Action, Answer, Change, Definition, Error, LogId, Opening, Part, Proposal, Record, Request,
-    Segment, TableId, Ticket, Time, TxnId, Write, codec, layout,
+    Ruling, Segment, TableId, Ticket, Time, TxnId, Verdict, Write, codec, layout,
 };
 use ledgerline_kit::{Older, Process, World, definition, edit};
 use ledgerline_log::Target;
@@ -242,6 +242,38 @@ async fn a_repair_places_such_a_part_though_only_its_verdict_tells_of_the_loss()
     let report = mend().await;
     assert_eq!(versions(&read_only(&world)).await.unwrap(), [3, 1]);
     assert_eq!((report.repaired.len(), report.unrepaired.len()), (1, 0), "{report:?}");
+    assert!(mend().await.repaired.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_shows_a_saved_transaction_that_stood_behind_one_whose_verdict_is_lost() {
+    let world = World::new(Profile::None, 1);
+    let steps = Steps::begin(&world).await;
+    let process = &steps.process;
+    let tables = [steps.tables[0], process.create("c").await];
+    steps.put(process, &steps.next_segment(process, Some(steps.part())).await).await;
+    // The lake log has lost both verdicts, and only the second was noted.
+    let (txn, lake) = (process.writer.new_txn(), process.logs.lake().refresh().await.unwrap());
+    let time = process.logs.objects().now();
+    let ruling = Ruling::Commit { time, naming: None, places: Arc::default() };
+    let verdict = Verdict { txn, position: lake.state.position + 2, ruling };
+    for table in tables {
+        let state = process.logs.log(table).refresh().await.unwrap().state.clone();
+        let part = Some(Part { tables: tables.into(), ..Part::default() });
+        let action = Action::Change(Arc::default());
+        let accepted = Record::Accepted { id: txn.request, action, part, time: None };
+        let records = vec![accepted, Record::Note(verdict.clone())];
+        let (position, parent) = (state.position + 1, state.segment);
+        let segment = Segment { position, id: 1, parent, time, records, ..Segment::default() };
+        let key = layout::segment(table.into(), position);
+        process.logs.objects().create(&key, codec::encode(&segment)).await.unwrap();
+    }
+    process.bucket.set(|faults| faults.errors = 1.0);
+
+    let mend = async || repair(&world.process(Via::Direct).writer, false).await.unwrap();
+    let report = mend().await;
+    assert!(report.unrepaired.is_empty(), "{report:?}");
+    assert_eq!(versions(&read_only(&world)).await.unwrap(), [3, 0, 1]);
     assert!(mend().await.repaired.is_empty());
 }
 
