@@ -79,10 +79,25 @@ The host held back some cores in the first two pairs. Each cell has the three ru
 
 So warm appends gain about a fifth, and transactions lose about 75 ms, which takes `fleet-tenth`'s past their limit in every run. The last two workloads have no lone write, and open nothing.
 
+## Through each interface
+
+A transaction appends the same rows of two numbers to three tables, through open handles, and SQL does so with three `INSERT ... SELECT` from a frame. The cluster is `cluster up --relays 3 --profile s3`, on a machine that was busy with other work.
+Each cell has the median and the longest in ms, of 30 whole calls, or 5 for a million rows. The interfaces took turns. In the last three rows, 16 threads of transactions and 6 of appends keep those tables busy, which is a load that opens parts.
+
+| Rows in each table | Python | SQL | Java |
+|---|--:|--:|--:|
+| 10 | 83 / 133 | 134 / 172 | 106 / 242 |
+| 10,000, which are staged | 106 / 196 | 153 / 215 | 109 / 170 |
+| 1,000,000, which are uploaded | 1,248 / 1,344 | 1,294 / 1,483 | 1,304 / 1,311 |
+| 10, beside the load | 138 / 209 | 197 / 263 | 158 / 221 |
+| 10,000, beside the load | 176 / 258 | 251 / 313 | 190 / 278 |
+| 1,000,000, beside the load | 1,769 / 1,888 | 1,713 / 2,023 | 1,464 / 1,723 |
+
 ## The checks
 
 The model has nine searches with open parts, and breaks a promise without each of ten rules. The simulation ran 950 seeds that aim at them, and catches each of eight mutants, whose switches were all in one build.
 The black-box check's `check-openings` passed once, with default settings and writes that passed parts. It no longer lets a read-only reader be refused the latest version. None of these found a fault.
+[An attack](reviews/closings-staging-and-overload.md) found two in repair.
 
 ## How it meets the rest
 
@@ -108,7 +123,7 @@ The black-box check's `check-openings` passed once, with default settings and wr
 - No limit above is met in every run. Appends need [several segments in flight](segments-in-flight.md), and transactions the design below.
 - Under eight transactions at once, a slow table still holds up the lone writes of the others. So does any part that has read its table, and every part in a lake with no relay.
 - A committer aborts an open part after the same time as any other, though it holds up no lone write.
-- Open parts have not been timed through Python, SQL or Java, and no golden lake has one of the new kind.
+- No golden lake has an open part of the new kind.
 
 ## Not built: the lake log orders everything
 

@@ -28,7 +28,7 @@ These are from `scenarios/staging.rs`, in simulated time, with four relays and t
 | The same when it freezes | 383 to 1,141 | 506 to 1,039 |
 
 With real processes on one machine, whose two relays have no link to fill, [`transactions` and `transactions-pair`](closing-parts.md#real-processes) showed no gain, and their writers took up to a seventh more processor time.
-The gain on separate machines has not been measured, and the black-box check has not been run with staging.
+The gain on separate machines has not been measured. The black-box check's `check-vouchers` demands staged rows, and [an attack](reviews/closings-staging-and-overload.md) found no fault in them.
 
 ## How it meets the rest
 
