@@ -129,6 +129,8 @@ pub struct Plan {
     pub crowds: u64,
     pub subscribers: u64,
     pub relays: u64,
+    /// How many transactions a relay must have under way to offer open parts.
+    pub opens_among: usize,
     pub cleaners: u64,
     /// Whether each burst ends with every process killed, and only the lake log is cleaned.
     /// Tables then lie untouched, with parts that nobody has noted, while the lake log moves on.
@@ -336,6 +338,7 @@ impl Plan {
             crowds: 0,
             subscribers: 0,
             relays,
+            opens_among: [0, 0, 2, 8][(seed >> 1) as usize % 4],
             neglects_tables: age.is_some() && dice.chance(0.35),
             cleaners: dice.one_of([0, 1, 1, 2, 2]),
             work: work.chain([Work::Append]).collect(),
@@ -489,7 +492,7 @@ impl Plan {
         work.extend([Work::Append, Work::Append, Work::Appends].repeat(dice.one_of([4, 30])));
         let compactors = dice.some(std::mem::take(&mut self.compactors), 1);
         let subscribers = dice.within(0..2);
-        let mut plan = Self { work, compactors, subscribers, ..self.chained(dice) };
+        let mut plan = Self { work, compactors, subscribers, opens_among: 0, ..self.chained(dice) };
         // A relay must live a while to open any.
         let (hazards, share) = (&mut plan.hazards, dice.one_of([0.03, 0.2, 1.0]));
         for rate in

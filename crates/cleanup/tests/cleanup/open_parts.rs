@@ -20,12 +20,20 @@ use tokio::time::{Instant, sleep};
 const SECOND: Duration = Duration::from_secs(1);
 const RETENTION: Duration = Duration::from_secs(60);
 
-/// It adds no file, so that a repair misses none.
+/// A change that adds one file, which is there for a repair to find.
+async fn one_file(process: &Process, table: TableId) -> Change {
+    let change = process.staged(table).await;
+    let key = change.add[0].location.key(table).unwrap();
+    process.logs.objects().create(&key, "r".into()).await.unwrap();
+    change
+}
+
 async fn append(process: &Process, tables: &[TableId]) -> Result<Saved, Error> {
-    process
-        .writer
-        .commit(tables.iter().map(|table| edit(*table, Change::default())).collect())
-        .await
+    let mut edits = Vec::new();
+    for &table in tables {
+        edits.push(edit(table, one_file(process, table).await));
+    }
+    process.writer.commit(edits).await
 }
 
 /// Two tables, of which the first is busy and at version 2.
@@ -65,7 +73,7 @@ impl Steps {
 
     async fn offer(&self, index: usize) -> Answer {
         let table = self.tables[index];
-        let action = Action::Change(Arc::default());
+        let action = Action::Change(Arc::new(one_file(&self.process, table).await));
         let part = Some(Part { open_in: Some(table), ..self.part() });
         let write = Write { part, ..Write::new(self.txn.request, action) };
         self.process.writer.ask(table.into(), Request::Write(write)).await.unwrap()
@@ -91,7 +99,7 @@ impl Steps {
     async fn next_segment(&self, by: &Process, part: Option<Part>) -> Segment {
         let state = by.logs.log(self.tables[0]).refresh().await.unwrap().state.clone();
         let id = if part.is_some() { self.txn.request } else { by.writer.new_txn().request };
-        let action = Action::Change(Arc::default());
+        let action = Action::Change(Arc::new(one_file(by, self.tables[0]).await));
         let records = vec![Record::Accepted { id, action, part, time: None }];
         let (position, parent, time) = (state.position + 1, state.segment, state.time);
         Segment { position, id: position, parent, time, records, ..Segment::default() }
@@ -147,7 +155,7 @@ async fn an_append_does_not_wait_for_a_transactions_slowest_table() {
     world.start_relay("r").await;
     let (first, second) = (world.process(Via::Relay), world.process(Via::Relay));
     let [a, b] = tables(&first).await;
-    let slow = layout::home(b.into());
+    let slow = layout::home(b.into()) + "/log/";
     let stall = Fault::Stall(Duration::from_millis(300));
     world
         .script(move |verb, key| (verb == Verb::Create && key.starts_with(&slow)).then_some(stall));

@@ -202,6 +202,36 @@ pub const CASES: &[Case] = &[
         branches: &[PASSES, "a cycle is broken"],
     },
     Case {
+        name: "transactions/open-cycle-read",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            jobs: &[APPEND_TO_BOTH, transaction(&[(0, Delete(1)), (1, Append)]), APPEND],
+            mishaps: 0,
+            ..OPEN
+        }),
+        branches: &[PASSES, "a cycle is broken"],
+    },
+    Case {
+        name: "transactions/open-bystander",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            jobs: &[APPEND_TO_BOTH, APPEND, commit(&[(1, Delete(1))])],
+            ..OPEN
+        }),
+        branches: &[PASSES, "an older head does without a committed part"],
+    },
+    Case {
+        name: "transactions/open-brief",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            jobs: &[ONE_PART, ONE_PART, ONE_PART, APPEND],
+            is_brief: true,
+            mishaps: 0,
+            ..ONE_OPEN
+        }),
+        branches: &[PASSES, "a brief proposal commits"],
+    },
+    Case {
         name: "transactions/open-forgetting",
         is_short: false,
         setup: Setup::Transactions(Cast {

@@ -148,7 +148,7 @@ impl Process {
         Options {
             timeout: settings.timeout,
             checkpoint_every: settings.checkpoint_every,
-            opens_among: 0,
+            opens_among: self.world.plan.opens_among,
             pack_bytes: settings.pack_bytes,
             ..Options::default()
         }
