@@ -1,4 +1,4 @@
-//! What is kept for engines and other tools: each day's metadata, and copies of some data files.
+//! What is kept for engines and other tools: each day's metadata, exports, and copies of some data files.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use crate::sweep::{Kind, Sweep};
 impl Sweep<'_> {
     /// Deletes Iceberg metadata from before yesterday, which no catalog hands out any more, unless an
     /// engine's write may still rest on it: one within its grace, of a version that is retained.
-    /// Gives the copies, which the same listing finds.
+    /// Also deletes the exports whose pins are gone, and gives the copies. The same listing finds both.
     ///
     /// `began` is from before the definition was read, since no fence checks that it is still in force.
     pub async fn delete_old_cache(
@@ -27,16 +27,26 @@ impl Sweep<'_> {
             began.min(self.now()) - of.grace.min(of.retention).max(Duration::from_hours(24));
         let kept = layout::cache(table, layout::cache_day(needed_since));
         let mut listing = Listing::all(table.into(), layout::CACHE).before(kept);
-        let mut copies = Vec::new();
+        let (mut copies, mut exported) = (Vec::new(), Vec::new());
         while let Some(page) = listing.next(self.objects).await? {
             let mut old = Vec::new();
             for found in page {
-                match layout::copied_file(table, &found.key) {
-                    Some(file) => copies.push((file, found)),
-                    None => old.push((found.key, found.bytes)),
+                if let Some(file) = layout::copied_file(table, &found.key) {
+                    copies.push((file, found));
+                } else if let Some(pin) = layout::exported_by(table, &found.key) {
+                    exported.push((pin, (found.key, found.bytes)));
+                } else {
+                    old.push((found.key, found.bytes));
                 }
             }
             self.delete(Kind::Metadata, old).await?;
+        }
+        if !exported.is_empty() {
+            // An export is written after its pin, so only a head from after the listing can judge it.
+            let head = self.logs.settled_or_stopped(&self.log).await?;
+            exported.retain(|(pin, _)| !head.state.table.pins.contains_key(pin));
+            self.delete(Kind::Metadata, Vec::from_iter(exported.into_iter().map(|it| it.1)))
+                .await?;
         }
         Ok(copies)
     }

@@ -233,6 +233,20 @@ pub fn copied_file(table: TableId, key: &str) -> Option<FileId> {
     key.starts_with(&copies_of(table, file)).then_some(file)
 }
 
+/// The folder in [`CACHE`] of the exports. It too sorts before every day's.
+const EXPORTS: &str = "0-exports/";
+
+/// The folder of the export that a pin holds, with a trailing slash.
+pub fn export(table: TableId, pin: u64) -> String {
+    format!("{}/{CACHE}{EXPORTS}{pin:016x}/", home(table.into()))
+}
+
+/// The pin in whose [`export`] `key` lies.
+pub fn exported_by(table: TableId, key: &str) -> Option<u64> {
+    let pin = u64::from_str_radix(key.split('/').nth(4)?, 16).ok()?;
+    key.starts_with(&export(table, pin)).then_some(pin)
+}
+
 /// The folder, within a table's home, to which engines upload.
 pub const FOREIGN: &str = "foreign/";
 

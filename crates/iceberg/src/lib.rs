@@ -50,6 +50,7 @@ use parking_lot::Mutex;
 
 use crate::access::Tokens;
 use crate::mirror::Mirrors;
+pub use crate::mirror::export::{Exported, export};
 
 /// How to run the catalog.
 #[derive(Clone, clap::Args)]

@@ -80,6 +80,13 @@ pub fn shown(definition: &Definition, folder: &str) -> Properties {
     all
 }
 
+/// What an export shows. The lake owns its data files, so no other catalog may delete them.
+pub fn exported(definition: &Definition) -> Properties {
+    let mut all = shown(definition, "");
+    all.retain(|key, _| ![DATA_PATH, METADATA_PATH].contains(&&**key) && !MODES.contains(&&**key));
+    all
+}
+
 /// Whether a table with a key shows this anyway. An engine that staged the table sends it back.
 pub fn is_default(key: &str, value: &str) -> bool {
     (key, value) == RETRY_FOR

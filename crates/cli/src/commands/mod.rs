@@ -4,6 +4,7 @@ mod adopt;
 mod backup;
 mod demo;
 mod dropped;
+mod export;
 mod grants;
 mod maintain;
 mod pins;
@@ -74,6 +75,8 @@ pub enum Command {
     Group(grants::Group),
     /// List the grants and the members of groups.
     Grants(grants::List),
+    /// Pin some tables, and write them out as Iceberg tables that need no server.
+    Export(export::Export),
     /// Say whether the lake is well, and if not, why and what to do. Exits with 1 if it is not.
     Status,
     /// Merge small files, and rewrite those with many deleted rows.
@@ -125,7 +128,7 @@ impl Command {
             Sql(sql) => !sql.prompts(),
             Create(_) | Append(_) | Import(_) | Restore(_) | Rename { .. } | Drop { .. } => true,
             Upsert(_) | Adopt(_) | Undrop(_) | Pin(_) | Unpin { .. } | ResetWriter { .. } => true,
-            Grant(_) | Revoke(_) | Group(_) => true,
+            Grant(_) | Revoke(_) | Group(_) | Export(_) => true,
             Grants(list) => list.confirm,
             _ => false,
         }
@@ -163,6 +166,7 @@ impl Command {
             Self::Resolve { commit_id } => write::resolve(context, commit_id).await,
             Self::Pin(command) => command.run(context).await,
             Self::Unpin { name } => pins::unpin(context, &name).await,
+            Self::Export(command) => command.run(context).await,
             Self::Pins => pins::list(context).await,
             Self::Grant(command) => command.run(context, false).await,
             Self::Revoke(command) => command.run(context, true).await,

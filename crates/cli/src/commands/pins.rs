@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline::Time;
+use ledgerline::{Lake, NoBarrier, Time};
 use serde_json::json;
 
 use crate::context::Context;
@@ -12,7 +12,7 @@ use crate::time;
 
 #[derive(Debug, clap::Args)]
 pub struct Pin {
-    name: String,
+    pub name: String,
     /// Without any, all of them.
     tables: Vec<String>,
     /// How long to keep them.
@@ -25,21 +25,30 @@ pub struct Pin {
 
 impl Pin {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let tables = Some(self.tables.as_slice()).filter(|tables| !tables.is_empty());
-        let (snapshot, no_barrier) = match self.as_of {
-            Some(_) => (context.lake()?.snapshot(tables, self.as_of).await?, None),
-            None => context.lake()?.snapshot_trying_barrier(tables).await?,
-        };
-        let pin = snapshot.pin(&self.name, self.ttl).await?;
-        let (mut json, mut text) = (to_json(&pin), to_grid(&[pin]));
+        let (pin, no_barrier) = self.make(context.lake()?).await?;
+        let (mut json, text) = (to_json(&pin), to_grid(&[pin]) + &remark(no_barrier.as_ref()));
         json["by_dates"] = (self.as_of.is_some() || no_barrier.is_some()).into();
-        if let Some(why) = no_barrier {
-            text += &format!(
-                "\nIt goes by the commits' dates, since {why}. Every transaction in it is whole."
-            );
-        }
         context.print_saved(json, text)
     }
+
+    pub async fn make(
+        &self,
+        lake: &Lake,
+    ) -> ledgerline::Result<(ledgerline::Pin, Option<NoBarrier>)> {
+        let tables = Some(self.tables.as_slice()).filter(|tables| !tables.is_empty());
+        let (snapshot, no_barrier) = match self.as_of {
+            Some(_) => (lake.snapshot(tables, self.as_of).await?, None),
+            None => lake.snapshot_trying_barrier(tables).await?,
+        };
+        Ok((snapshot.pin(&self.name, self.ttl).await?, no_barrier))
+    }
+}
+
+/// A line that says why a pin had no barrier, or nothing.
+pub fn remark(no_barrier: Option<&NoBarrier>) -> String {
+    no_barrier.map_or_else(String::new, |why| {
+        format!("\nIt goes by the commits' dates, since {why}. Every transaction in it is whole.")
+    })
 }
 
 pub async fn unpin(context: &Context, name: &str) -> Result<()> {
@@ -52,7 +61,7 @@ pub async fn list(context: &Context) -> Result<()> {
     context.print(pins.iter().map(to_json).collect::<Vec<_>>(), to_grid(&pins))
 }
 
-fn to_json(pin: &ledgerline::Pin) -> serde_json::Value {
+pub fn to_json(pin: &ledgerline::Pin) -> serde_json::Value {
     json!({ "name": pin.name, "expires": time::show(pin.expires), "versions": pin.versions })
 }
 

@@ -73,11 +73,12 @@ pub async fn files_shown(view: &TableView, ids: &IdSet, all: &Bundles) -> Result
 /// Makes bundles of each group of files, and starts their puts. Each group is in the order of its ids.
 pub async fn make(
     view: &TableView,
-    day: u64,
+    folder: &str,
     groups: Vec<Vec<LiveFile>>,
     uploads: &Uploads,
 ) -> Result<Bundles> {
-    let makes = groups.into_iter().flat_map(split).map(|files| make_one(view, day, files, uploads));
+    let makes =
+        groups.into_iter().flat_map(split).map(|files| make_one(view, folder, files, uploads));
     let made = stream::iter(Vec::from_iter(makes)).buffer_unordered(BUNDLES_AT_ONCE);
     made.map_ok(|bundle| (bundle.shown.id, bundle)).try_collect().await
 }
@@ -99,7 +100,7 @@ fn split(files: Vec<LiveFile>) -> Vec<Vec<LiveFile>> {
 
 async fn make_one(
     view: &TableView,
-    day: u64,
+    folder: &str,
     files: Vec<LiveFile>,
     uploads: &Uploads,
 ) -> Result<Bundle> {
@@ -119,9 +120,7 @@ async fn make_one(
         within: None,
         ..first.file
     };
-    let table = view.table();
-    let (folder, unique) =
-        (layout::cache(table.id(), day), table.lake().logs().objects().env().random());
+    let unique = view.table().lake().logs().objects().env().random();
     let key = format!("{folder}{}-{unique:016x}{SUFFIX}", list(&ids));
     uploads.start(&key, content.into()).await;
     Ok(Bundle { key, shown: LiveFile { file, ..first }, files: ids, rows })

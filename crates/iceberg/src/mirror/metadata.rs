@@ -133,6 +133,19 @@ impl Metadata<'_> {
         rendered
     }
 
+    /// For an export. It has no signpost, and steers no writer to the catalog's folders.
+    pub fn standalone(&self, location: &str, schemas: &[Schema], history: &[Snapshot]) -> Value {
+        let mut metadata = self.render(schemas, history);
+        metadata["location"] = location.into();
+        metadata["properties"] = json!(properties::exported(self.definition));
+        for list in ["snapshots", "snapshot-log"] {
+            if let Some(entries) = metadata.get_mut(list).and_then(Value::as_array_mut) {
+                entries.retain(|it| it["snapshot-id"] != SIGNPOST);
+            }
+        }
+        metadata
+    }
+
     pub fn render(&self, schemas: &[Schema], history: &[Snapshot]) -> Value {
         let parents = [None].into_iter().chain(history.iter().map(Some));
         let snapshots = history.iter().zip(parents).map(|(it, parent)| self.snapshot(it, parent));

@@ -15,6 +15,7 @@ pub mod bundles;
 mod chunks;
 pub mod copies;
 mod encode;
+pub mod export;
 pub mod history;
 mod imports;
 pub mod metadata;

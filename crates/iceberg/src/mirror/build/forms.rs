@@ -26,6 +26,8 @@ pub struct Forms {
 pub struct Finder<'a> {
     pub view: &'a TableView,
     pub day: u64,
+    /// Where bundles go.
+    pub folder: &'a str,
     pub uploads: &'a Uploads,
     /// Whether engines may rewrite what it shows.
     pub is_rewritten: bool,
@@ -84,7 +86,7 @@ impl Finder<'_> {
             alone.sort_by_key(|live| live.id);
         }
         let (bundles, mut copies) = try_join!(
-            bundles::make(self.view, self.day, groups, self.uploads),
+            bundles::make(self.view, self.folder, groups, self.uploads),
             copies::of_files(self.view, &alone)
         )?;
         for (id, bundle) in &bundles {

@@ -42,6 +42,8 @@ pub enum Lineage<'a> {
     Unknown,
     /// The same, for a version that was named, through which nobody writes.
     Fixed,
+    /// The same, with all its files in this folder, which outlasts the day.
+    Exported(&'a str),
     /// The last few of an earlier [brief](super::brief) mirror, if there is one.
     Briefly(Option<&'a Served>),
     /// None, but it reuses the files of a brief mirror of any version that has the same definition.
@@ -58,7 +60,9 @@ impl Lineage<'_> {
             Self::After(_) | Self::FromCreation | Self::Unknown => {
                 BesideNulls::for_spark(definition)
             }
-            Self::Fixed | Self::Briefly(_) | Self::Beside(_) => BesideNulls::All,
+            Self::Fixed | Self::Exported(_) | Self::Briefly(_) | Self::Beside(_) => {
+                BesideNulls::All
+            }
         }
     }
 }
@@ -67,6 +71,8 @@ struct Builder {
     view: TableView,
     schema: Schema,
     day: u64,
+    /// Where its files go.
+    folder: String,
     old: Arc<Mirror>,
     span: Span,
     appends: Appends,
@@ -120,9 +126,11 @@ pub async fn mirror(
             let files = Mirror { copies: copies.clone(), bundles: bundles.clone(), ..files };
             (Some(&later.view), Arc::new(files))
         }
-        Lineage::FromCreation | Lineage::Unknown | Lineage::Fixed | Lineage::Briefly(None) => {
-            (None, Arc::default())
-        }
+        Lineage::FromCreation
+        | Lineage::Unknown
+        | Lineage::Fixed
+        | Lineage::Exported(_)
+        | Lineage::Briefly(None) => (None, Arc::default()),
     };
     let span = Span { table: view.table().id(), after: old.version, through: view.version() };
     let appends = async {
@@ -140,7 +148,12 @@ pub async fn mirror(
     let needs_the_same =
         carries_over && old.names_shown_keys && then.is_some_and(|then| keeps_forms(then, now));
     let uploads = Uploads::new(view.table().lake().logs().objects().clone());
-    let finder = Finder { view, day, uploads: &uploads, is_rewritten: !lineage.is_brief() };
+    let folder = match lineage {
+        Lineage::Exported(folder) => folder.to_owned(),
+        _ => layout::cache(view.table().id(), day),
+    };
+    let finder =
+        Finder { view, day, folder: &folder, uploads: &uploads, is_rewritten: !lineage.is_brief() };
     let (Forms { copies, bundles }, dead, was_dead) = try_join!(
         finder.find(needs_the_same.then_some((&*old, &had)), &files, &mut appends),
         dead_rows(Some(view)),
@@ -170,6 +183,7 @@ pub async fn mirror(
         view,
         schema,
         day,
+        folder,
         old,
         span,
         appended: appends.ids(),
@@ -209,7 +223,9 @@ pub async fn mirror(
     next.copies.retain(|id, _| live.contains(*id));
     next.bundles.retain(|id, _| live.contains(*id));
     next.chunks.sort_unstable_by_key(|chunk| *chunk.files.start());
-    if builder.is_brief {
+    if let Lineage::Exported(_) = lineage {
+        return builder.finish_alone(next).await;
+    } else if builder.is_brief {
         return builder.finish_briefly(next, appends).await;
     }
     let deleted = (Status::Deleted, span.id_of_the_rest());
@@ -428,6 +444,6 @@ impl Builder {
     fn new_key(&self, suffix: &str) -> String {
         let table = self.view.table();
         let unique = table.lake().logs().objects().env().random();
-        format!("{}{unique:016x}.{suffix}", layout::cache(table.id(), self.day))
+        format!("{}{unique:016x}.{suffix}", self.folder)
     }
 }

@@ -109,15 +109,31 @@ impl Builder {
         mut next: Mirror,
         mut snapshots: Vec<Snapshot>,
     ) -> Result<Mirror> {
-        let oldest_import = self.oldest_import_of(&next)?;
-        let manifests = Vec::from_iter(manifests_of(&next.chunks));
-        let list_key = self.list(self.version(), &manifests).await;
-        if self.version() > 0 {
-            let version = self.listed(self.version(), Operation::Append, oldest_import, &list_key);
-            snapshots.push(Snapshot { totals: Some(totals(&manifests)), ..version });
+        let (version, list_key) = self.whole_version(&next).await?;
+        if let Some(version) = version {
+            snapshots.push(version);
             next.history = history::shortened(self.history(snapshots));
         }
         self.store(next, list_key).await
+    }
+
+    /// The same for an export, which has one snapshot and stores its own metadata.
+    pub(super) async fn finish_alone(&self, next: Mirror) -> Result<Mirror> {
+        let (version, _) = self.whole_version(&next).await?;
+        self.uploads.finish().await?;
+        let history =
+            Vec::from_iter(version.map(|it| Snapshot { time: self.view.timestamp(), ..it }));
+        Ok(Mirror { day: self.day, history, schemas: vec![self.schema.clone()], ..next })
+    }
+
+    /// Stores the list of a mirror's chunks, and gives its snapshot, which version 0 lacks, and its key.
+    async fn whole_version(&self, next: &Mirror) -> Result<(Option<Snapshot>, String)> {
+        let oldest_import = self.oldest_import_of(next)?;
+        let manifests = Vec::from_iter(manifests_of(&next.chunks));
+        let list_key = self.list(self.version(), &manifests).await;
+        let version = self.listed(self.version(), Operation::Append, oldest_import, &list_key);
+        let version = Snapshot { totals: Some(totals(&manifests)), ..version };
+        Ok(((self.version() > 0).then_some(version), list_key))
     }
 
     fn oldest_import_of(&self, next: &Mirror) -> Result<Option<u32>> {

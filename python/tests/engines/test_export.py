@@ -1,0 +1,170 @@
+"""`ledgerline export`, read by engines with no catalog."""
+
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import duckdb
+import duckdb_extensions
+import ledgerline as ll
+import pyarrow as pa
+import pytest
+from conftest import SCHEMA, UPLOADING, command, rows, run_json, wait_until
+from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.table import StaticTable
+
+from engines import ROOT, by_id, racing
+
+
+def export(uri, *arguments):
+    return run_json("--lake", uri, "export", *arguments)["tables"]
+
+
+def refusal(uri, *arguments):
+    run = [command(), "--lake", uri, "export", *arguments]
+    done = subprocess.run(run, capture_output=True, text=True)
+    return done.returncode, done.stderr
+
+
+def read(exported, where="true", catalog=None):
+    """The rows, on which PyIceberg by the metadata file and DuckDB by the folder must agree."""
+    store = catalog.pyiceberg().properties if catalog else {}
+    table = StaticTable.from_metadata(exported["metadata"], store)
+    found = by_id(table.scan(row_filter=where).to_arrow())
+    db = catalog.duckdb() if catalog else duckdb.connect()
+    for extension in [] if catalog else ["avro", "iceberg"]:
+        duckdb_extensions.import_extension(extension, con=db)
+        db.load_extension(extension)
+    query = f"FROM iceberg_scan('{exported['location']}') WHERE {where}"
+    assert by_id(db.sql(query).to_arrow_table()) == found
+    return found
+
+
+def changes(table):
+    for change in [
+        lambda: None,
+        lambda: [table.append(rows(n, n + 10)) for n in range(10)],
+        lambda: table.upsert(rows(3, 20, depot="bern")),
+        lambda: table.delete("id in (5, 20)"),
+        lambda: table.compact(effort="full"),
+        lambda: table.delete("id = 6"),
+        lambda: table.rename_column("kg", "weight"),
+        lambda: table.add_column(pa.field("kg", pa.int32())),
+        lambda: table.append({"id": [30], "kg": [5]}),
+        lambda: table.widen_column("kg", pa.int64()),
+        lambda: table.restore(11),
+    ]:
+        change()
+        yield by_id(table.scan().to_arrow())
+
+
+def exported_files(folder):
+    return [path for path in Path(folder).glob("tables/*/iceberg/0-exports/**/*") if path.is_file()]
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{}, {"partition_by": ["bucket(3, depot)"]}, {"properties": UPLOADING}],
+    ids=["carried files", "buckets", "own files"],
+)
+def test_duckdb_and_pyiceberg_read_each_export_after_all_later_changes(catalog, options):
+    table = catalog.lake.create_table("t", SCHEMA, key=["id"], **options)
+    made = [(it, export(catalog.uri, f"e{n}")["t"]) for n, it in enumerate(changes(table))]
+    for expected, exported in made:
+        assert read(exported, catalog=catalog) == expected
+        at_bern = [row for row in expected if row["depot"] == "bern"]
+        assert read(exported, "depot = 'bern'", catalog) == at_bern
+
+
+def test_duckdb_reads_an_export_of_imported_files(catalog):
+    for number, expected in enumerate(catalog.import_and_alter("t")):
+        exported = export(catalog.uri, f"e{number}", "--allow-imports", f"{catalog.uri}-t")["t"]
+        assert read(exported, catalog=catalog) == expected
+
+
+def test_it_outlasts_its_versions_its_table_and_the_cache_and_goes_with_its_pin(lake, folder):
+    table = lake.create_table("t", SCHEMA, key=["id"], retention=1)
+    expected = list(changes(table))[-1]
+    exported = export(folder, "audit")["t"]
+    table.overwrite(rows(99))
+    lake.drop_table("t")
+    time.sleep(2)
+    for day in Path(folder).glob("tables/*/iceberg/[0-9][0-9]*"):
+        shutil.rmtree(day)
+    lake.vacuum(full=True)
+    assert read(exported) == expected
+
+    lake.unpin("audit")
+    lake.vacuum()
+    assert exported_files(folder) == []
+
+
+def test_a_vacuum_takes_only_the_exports_whose_pins_have_ended(lake, folder, table):
+    table.append(rows(1))
+    kept = export(folder, "kept")["shipments"]
+    files = exported_files(folder)
+    export(folder, "released")
+    export(folder, "lapsed", "--ttl", "1s")
+    lake.unpin("released")
+    wait_until(lambda: lake.vacuum() and sorted(exported_files(folder)) == sorted(files))
+    assert read(kept) == by_id(rows(1))
+
+
+def test_its_tables_are_one_snapshot_beside_transactions(lake, folder):
+    for name in "a", "b":
+        lake.create_table(name, SCHEMA).append(rows(-1))
+
+    def write(number):
+        with lake.transaction() as transaction:
+            for name in "a", "b":
+                transaction.table(name).append(rows(number))
+
+    with racing(write) as done:
+        for number in range(4):
+            wait_until(lambda number=number: len(done) > number)
+            before, exported = len(done), export(folder, f"e{number}")
+            assert read(exported["a"]) == read(exported["b"])
+            assert len(read(exported["a"])) > before
+
+
+def test_a_pin_is_exported_again_only_if_that_is_asked_for(lake, folder, table):
+    table.append(rows(1))
+    lake.snapshot().pin("audit")
+    table.append(rows(2))
+    code, error = refusal(folder, "audit")
+    assert code == 7 and "--pinned" in error
+    for _ in range(2):
+        assert read(export(folder, "audit", "--pinned")["shipments"]) == by_id(rows(1))
+    assert refusal(folder, "missing", "--pinned")[0] == 6
+
+
+def test_a_table_that_iceberg_cannot_hold_is_named_and_leaves_no_pin(lake, folder, table):
+    lake.create_table("counters", pa.schema({"id": pa.uint64()}))
+    code, error = refusal(folder, "all")
+    assert code == 10 and "counters" in error and lake.pins() == []
+    assert list(export(folder, "all", "shipments")) == ["shipments"]
+
+
+def test_another_catalog_takes_it_over_and_writes_on(lake, folder, table, tmp_path):
+    expected = list(changes(table))[-1]
+    other = SqlCatalog("other", uri=f"sqlite:///{tmp_path}/other.db")
+    other.create_namespace("db")
+    moved = other.register_table("db.t", export(folder, "leaving")["shipments"]["metadata"])
+    moved.append(rows(50).cast(moved.schema().as_arrow()))
+    assert by_id(moved.scan().to_arrow()) == expected + by_id(rows(50))
+    assert by_id(ll.open(folder).table("shipments").scan().to_arrow()) == expected
+
+
+@pytest.mark.engines
+def test_clickhouse_reads_each_export(catalog, monkeypatch):
+    monkeypatch.syspath_prepend(ROOT / ".tools/chdb")
+    from chdb.session import Session
+
+    table = catalog.lake.create_table("t", SCHEMA, key=["id"])
+    with Session() as session:
+        for number, expected in enumerate(changes(table)):
+            location = export(catalog.uri, f"e{number}")["t"]["location"]
+            url = f"{catalog.endpoint}/{location.removeprefix('s3://')}/"
+            query = f"SELECT * FROM icebergS3('{url}', '{catalog.key}', '{catalog.secret}')"
+            assert by_id(session.query(query, "ArrowTable")) == expected
