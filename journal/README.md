@@ -117,6 +117,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [catalog-guesses-nothing.md](catalog-guesses-nothing.md): the refusals that replaced the catalog's guesses at keys and queries, and how it checks requirements.
 - [cheap-loads.md](cheap-loads.md): bundles of carried files, mirrors with no history, and Trino's queries without notes.
 - [engines-change-rows.md](engines-change-rows.md): position deletes as row ids, handles that stay at one version, skipping by buckets and nulls, and labels.
+- [export.md](export.md): Iceberg metadata that needs no server, and that a pin keeps.
 - [duckdb-2-and-clickhouse.md](duckdb-2-and-clickhouse.md): two logs for two DuckDBs, five ways to stop a wrong past, and where ClickHouse finds metadata.
 - [readers-copies.md](readers-copies.md): a folder for readers' copies of small files, so that every vacuum finds one that lands late.
 - [engine-refusals.md](engine-refusals.md): refusing Spark's defaults as it connects, though it does not name itself.

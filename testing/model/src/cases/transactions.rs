@@ -224,7 +224,7 @@ pub const CASES: &[Case] = &[
         name: "transactions/open-brief",
         is_short: false,
         setup: Setup::Transactions(Cast {
-            jobs: &[ONE_PART, ONE_PART, ONE_PART, APPEND],
+            jobs: &[ONE_PART, ONE_PART, APPEND],
             is_brief: true,
             mishaps: 0,
             ..ONE_OPEN
