@@ -133,6 +133,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [buckets.md](buckets.md): a folder that survives a power cut with no locks, S3's errors, and several endpoints.
 - [credentials.md](credentials.md): AWS's chain of credentials, Object Lock, directory buckets and Azurite.
 - [first-day-on-a-cloud.md](first-day-on-a-cloud.md): the providers' variables, buckets in other regions, OneLake and SeaweedFS.
+- [checking-a-bucket.md](checking-a-bucket.md): the contract and a minute of commits, as a command for a user's own bucket.
 - [store-replication.md](store-replication.md): how the store keeps put-if-absent and 404 linearizable.
 - [cluster-up.md](cluster-up.md): what one command starts, and what it remembers.
 - [store-disks.md](store-disks.md): the store's two engines, corruption, and full disks.

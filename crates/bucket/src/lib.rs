@@ -10,6 +10,7 @@ mod cause;
 mod clock;
 #[cfg(feature = "cloud")]
 mod cloud;
+pub mod contract;
 mod env;
 mod folder;
 mod latency;

@@ -2,10 +2,19 @@
 #![allow(clippy::unwrap_used, reason = "these are tests")]
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_bucket::testing::{Faults, Faulty, contract};
-use ledgerline_bucket::{Access, Bucket, Creation, Env, Errand, Failure, Redemption, open};
+use ledgerline_bucket::testing::{Faults, Faulty};
+use ledgerline_bucket::{
+    Access, Bucket, Creation, Env, Errand, Failure, Redemption, contract, open,
+};
+
+/// With no patience: no request may fail, and no listing lag.
+async fn keeps_the_contract(bucket: Arc<dyn Bucket>) {
+    let clauses = contract::check(bucket, Duration::ZERO).await.unwrap();
+    assert!(clauses.len() == 7 && clauses.iter().all(|it| it.outcome.is_ok()), "{clauses:#?}");
+}
 
 fn plain(uri: &str) -> Arc<dyn Bucket> {
     open::<&str, &str>(uri, []).unwrap()
@@ -13,18 +22,18 @@ fn plain(uri: &str) -> Arc<dyn Bucket> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn memory() {
-    contract::check(plain("memory://")).await;
+    keeps_the_contract(plain("memory://")).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn faulty_with_no_faults() {
-    contract::check(Faulty::new(plain("memory://"), Env::system(), Faults::default())).await;
+    keeps_the_contract(Faulty::new(plain("memory://"), Env::system(), Faults::default())).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn folder() {
     let scratch = tempfile::tempdir().unwrap();
-    contract::check(plain(&format!("file://{}/new/lake", scratch.path().display()))).await;
+    keeps_the_contract(plain(&format!("file://{}/new/lake", scratch.path().display()))).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -70,7 +79,7 @@ async fn azure() {
 }
 
 async fn check_cloud(bucket: Arc<dyn Bucket>) {
-    contract::check(bucket.clone()).await;
+    keeps_the_contract(bucket.clone()).await;
 
     let huge: Bytes = (0..(17u32 << 20)).flat_map(u32::to_le_bytes).collect();
     bucket.put("huge", huge.clone()).await.unwrap();

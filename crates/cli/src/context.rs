@@ -86,7 +86,7 @@ impl Context {
         let defaults = Options::default();
         let options = Options {
             create: self.create || defaults.create,
-            storage_options: storage_options(&self.storage_option)?,
+            storage_options: self.storage_options()?,
             allow_imports: self.allow_imports.clone(),
             via: self.via,
             timeout: self.timeout.unwrap_or(defaults.timeout),
@@ -136,15 +136,18 @@ impl Context {
         // A flag overrules a variable.
         let options = BTreeMap::from_iter(variables.chain(storage_options(given)?));
         let defaults = Options::default();
-        let storage_options =
-            if options.is_empty() { storage_options(&self.storage_option)? } else { options };
+        let storage_options = if options.is_empty() { self.storage_options()? } else { options };
         let timeout = self.timeout.unwrap_or(defaults.timeout);
         Ok(Lake::open(uri, Options { storage_options, timeout, ..defaults })?)
     }
 
+    pub fn storage_options(&self) -> Result<BTreeMap<String, String>> {
+        storage_options(&self.storage_option)
+    }
+
     /// Any bucket, with the lake's credentials and patience.
     pub fn bucket(&self, root: &str) -> Result<Objects> {
-        let bucket = ledgerline_bucket::open(root, storage_options(&self.storage_option)?)?;
+        let bucket = ledgerline_bucket::open(root, self.storage_options()?)?;
         let lakes = self.lake()?.logs().objects();
         Ok(Objects::new(bucket, lakes.env().clone(), lakes.policy()))
     }

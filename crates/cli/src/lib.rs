@@ -23,7 +23,7 @@ use ledgerline::Sent;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
-use commands::Command::{Cluster, Demo, Store};
+use commands::Command::{CheckBucket, Cluster, Demo, Store};
 use failure::Failure;
 
 pub use logging::log_if_asked;
@@ -69,7 +69,7 @@ pub fn main(words: Vec<OsString>) -> u8 {
             if command.may_commit() {
                 exit_on_ctrl_c(sent.clone(), context.json)?;
             }
-            let names_lake = !matches!(command, Store(_) | Cluster(_) | Demo(_));
+            let names_lake = !matches!(command, Store(_) | Cluster(_) | Demo(_) | CheckBucket(_));
             let is_server = command.acts_for_others();
             let run = Box::pin(sent.watch(command.run(&context)));
             let result = if names_lake { context.on_lake(is_server, run).await } else { run.await };

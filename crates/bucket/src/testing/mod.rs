@@ -1,6 +1,5 @@
-//! For tests: a bucket that misbehaves on demand, and the contract that every bucket must keep.
+//! For tests: a bucket that misbehaves on demand.
 
-pub mod contract;
 mod faulty;
 mod profile;
 

@@ -2,6 +2,7 @@
 
 mod adopt;
 mod backup;
+mod check_bucket;
 mod demo;
 mod dropped;
 mod export;
@@ -111,6 +112,8 @@ pub enum Command {
     /// Run a simulated object store, a lake and its servers on this machine.
     #[command(subcommand)]
     Cluster(ledgerline_store::ClusterCommand),
+    /// Try a bucket before a lake goes there: its contract, and a minute of commits.
+    CheckBucket(check_bucket::CheckBucket),
     /// Race some writers on a folder, then travel in time.
     Demo(demo::Demo),
 }
@@ -195,6 +198,7 @@ impl Command {
             Self::Console(args) => servers::console(context, args).await,
             Self::Store(command) => Ok(command.run().await?),
             Self::Cluster(command) => Ok(command.run(context.json).await?),
+            Self::CheckBucket(command) => command.run(context).await,
             Self::Demo(command) => command.run(context).await,
         }
     }
