@@ -29,7 +29,7 @@ The tests are in `python/tests/engines/test_export.py`.
 | Changes of columns, keys, carried files, compaction, restores | Each of eleven exports is read after all the later changes, by DuckDB and PyIceberg. ClickHouse reads each too |
 | Transactions | Its tables are those of one pin, and are whole beside a stream of transactions |
 | Vacuum, erasure, pins | It outlasts its versions and the day's cache, and a vacuum takes only the exports whose pins have ended |
-| Drop and undrop | It outlasts its table's drop, as its pin does |
+| Drop and undrop, replaces, views | It outlasts its table's drop or replacement, as its pin does. Views are pinned and not exported |
 | Backup and repair | A backup has the pin and not the export, whose files name the original. `--pinned` makes one there. Neither was tested |
 | Adopted files | They are named in place, or by the catalog's copies, which a pin keeps. Their seals are checked once, as it is made |
 | Subscribers, the connectors | They do not read the cache |

@@ -168,3 +168,12 @@ def test_clickhouse_reads_each_export(catalog, monkeypatch):
             url = f"{catalog.endpoint}/{location.removeprefix('s3://')}/"
             query = f"SELECT * FROM icebergS3('{url}', '{catalog.key}', '{catalog.secret}')"
             assert by_id(session.query(query, "ArrowTable")) == expected
+
+
+def test_it_leaves_out_views_and_outlasts_a_replace(lake, folder, table):
+    table.append(rows(1))
+    lake.sql("CREATE VIEW heavy AS SELECT * FROM shipments")
+    before = export(folder, "before")
+    lake.sql("CREATE OR REPLACE TABLE shipments AS SELECT 7 AS id, 'x' AS kg")
+    assert list(before) == ["shipments"] and read(before["shipments"]) == by_id(rows(1))
+    assert read(export(folder, "after")["shipments"]) == [{"id": 7, "kg": "x"}]
