@@ -123,6 +123,12 @@ impl Writer {
         check_name(to)?;
         let (table, found) = self.holder(from).await?;
         found.require(kind, from)?;
+        self.rename_from(table, from, to).await
+    }
+
+    /// Renames this table or view, if it has that name.
+    pub async fn rename_from(&self, table: TableId, from: &str, to: &str) -> Result<()> {
+        check_name(to)?;
         let naming = Naming::new(table, Some(from), Some(to));
         self.commit_naming(vec![Edit::blind(table, from, None)], Some(naming)).await.map(drop)
     }

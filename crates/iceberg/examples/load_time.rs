@@ -86,9 +86,11 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let address = std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?;
     let listen = Listen { listen: address.to_string(), ..Listen::loopback() };
     let default_token = DefaultToken { no_token: true };
-    let args = ledgerline_iceberg::Args { listen, token: None, read_token: None, default_token };
+    let users = Default::default();
+    let args =
+        ledgerline_iceberg::Args { listen, token: None, read_token: None, default_token, users };
     let apart = Lake::open(&uri, Options::default())?;
-    tokio::spawn(ledgerline_iceberg::Server::bind(args).await?.run(apart, std::future::pending()));
+    tokio::spawn(ledgerline_iceberg::Server::bind(apart, args).await?.run(std::future::pending()));
 
     let (writer, first, began) = (table.clone(), table.version().await?, Instant::now());
     tokio::spawn(async move {

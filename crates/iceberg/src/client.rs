@@ -6,6 +6,7 @@ use itertools::Itertools;
 use ledgerline::{TableId, Time, Version};
 use ledgerline_format::Position;
 use ledgerline_serve::bearer;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::settings::{caches_nothing, runs_trinos_java};
 
@@ -142,6 +143,23 @@ impl Client {
         split_off(headers, QUERY, QUERY_HEADER);
     }
 
+    /// Whether its headers name a query or a handle.
+    pub fn has_names(headers: &HeaderMap) -> bool {
+        headers.contains_key(QUERY_HEADER) || headers.contains_key(HANDLE_HEADER)
+    }
+
+    /// Puts in the names that a user's token has. No user's id is another's, so none can touch
+    /// another's notes.
+    pub fn name(headers: &mut HeaderMap, user: &str, query: Option<&str>, handle: Option<&str>) {
+        let id = text(headers, CLIENT_HEADER).map(|id| xxh3_64(format!("{id}:{user}").as_bytes()));
+        let id = id.map(|it| it.to_string());
+        for (header, name) in
+            [(QUERY_HEADER, query), (HANDLE_HEADER, handle), (CLIENT_HEADER, id.as_deref())]
+        {
+            name.and_then(|it| it.parse().ok()).map(|name| headers.insert(header, name));
+        }
+    }
+
     /// Moves DuckDB's id and time from a request's path to its headers.
     pub fn split_path(request: &mut Request) -> Option<()> {
         let path = request.uri().path_and_query()?.as_str().strip_prefix("/v1/")?;
@@ -156,20 +174,23 @@ impl Client {
 }
 
 impl Query {
-    fn of(headers: &HeaderMap) -> Option<Self> {
+    pub fn of(headers: &HeaderMap) -> Option<Self> {
         let (id, began, position) = three_numbers(text(headers, QUERY_HEADER)?)?;
         Some(Self { id, began: Time(began.cast_signed()), position })
     }
 
     /// The token of the request that names it, with that name added.
     pub fn token(self, headers: &HeaderMap) -> Option<String> {
-        let Self { id, began, position } = self;
-        Some(format!("{}{QUERY}{id}-{}-{position}", bearer(headers)?, began.0.cast_unsigned()))
+        Some(format!("{}{QUERY}{}", bearer(headers)?, self.name()))
+    }
+
+    pub fn name(self) -> String {
+        format!("{}-{}-{}", self.id, self.began.0.cast_unsigned(), self.position)
     }
 }
 
 impl Handle {
-    fn of(headers: &HeaderMap) -> Option<Self> {
+    pub fn of(headers: &HeaderMap) -> Option<Self> {
         let (id, opened, table) = three_numbers(text(headers, HANDLE_HEADER)?)?;
         Some(Self { id, opened, table: TableId(table) })
     }
@@ -181,8 +202,11 @@ impl Handle {
     pub fn token(self, headers: &HeaderMap) -> Option<String> {
         let query =
             text(headers, QUERY_HEADER).map(|id| format!("{QUERY}{id}")).unwrap_or_default();
-        let Self { id, opened, table } = self;
-        Some(format!("{}{query}{HANDLE}{id}-{opened}-{}", bearer(headers)?, table.0))
+        Some(format!("{}{query}{HANDLE}{}", bearer(headers)?, self.name()))
+    }
+
+    pub fn name(self) -> String {
+        format!("{}-{}-{}", self.id, self.opened, self.table.0)
     }
 }
 

@@ -24,7 +24,10 @@ fn lake_and_catalog() -> (Lake, Catalog, Arc<Faulty>) {
     let memory = Arc::new(Memory::new(env.clone()));
     let faults = Faults { profile: Profile::S3, ..Faults::default() };
     let [own, counted] = [(); 2].map(|()| Faulty::new(memory.clone(), env.clone(), faults));
-    let catalog = Catalog::new(Lake::new(counted.clone(), env.clone(), Options::default()));
+    let catalog = Catalog::new(
+        Lake::new(counted.clone(), env.clone(), Options::default()),
+        crate::Access::local(),
+    );
     (Lake::new(own, env, Options::default()), catalog, counted)
 }
 
@@ -52,7 +55,7 @@ async fn query(catalog: &Catalog) -> HeaderMap {
 
 async fn version_loaded(catalog: &Catalog, name: &str, headers: &HeaderMap) -> u64 {
     let answer = catalog.load(TableName::parse("default", name).unwrap(), true, headers).await;
-    let answer: Value = serde_json::from_slice(&answer.unwrap()).unwrap();
+    let answer: Value = serde_json::from_slice(&answer.unwrap().json).unwrap();
     answer["metadata"]["last-sequence-number"].as_u64().unwrap()
 }
 

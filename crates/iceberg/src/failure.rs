@@ -3,9 +3,9 @@
 //! After any answer but a 5xx, an engine takes its commit for unsaved, and may do it again. So whatever
 //! might have been saved must be [`Failure::Unknown`].
 
-use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use ledgerline::Error;
 use serde_json::json;
 
@@ -17,6 +17,10 @@ pub enum Failure {
     NoToken,
     #[error("the token is missing or wrong: {0}")]
     NoJavaToken(&'static str),
+    #[error("the token is refused: {0}")]
+    BadToken(String),
+    #[error("{0}")]
+    Forbidden(String),
     #[error("a catalog without a token answers only to localhost")]
     NotLocal,
     #[error("this token may only read")]
@@ -39,6 +43,10 @@ pub enum Failure {
     #[error(transparent)]
     Lake(#[from] Error),
 }
+
+/// Why a caller was turned away. It is among a response's extensions, for the audit log.
+#[derive(Clone)]
+pub struct Refused(pub String);
 
 pub fn invalid(problem: impl std::fmt::Display) -> Failure {
     Error::InvalidInput(problem.to_string()).into()
@@ -74,8 +82,12 @@ impl Failure {
     fn status_and_type(&self) -> (StatusCode, &'static str) {
         use StatusCode as Is;
         match self {
-            Self::NoToken | Self::NoJavaToken(_) => (Is::UNAUTHORIZED, "NotAuthorizedException"),
-            Self::ReadOnly | Self::NotLocal => (Is::FORBIDDEN, "ForbiddenException"),
+            Self::NoToken | Self::NoJavaToken(_) | Self::BadToken(_) => {
+                (Is::UNAUTHORIZED, "NotAuthorizedException")
+            }
+            Self::ReadOnly | Self::NotLocal | Self::Forbidden(_) => {
+                (Is::FORBIDDEN, "ForbiddenException")
+            }
             Self::NoNamespace(_) => (Is::NOT_FOUND, "NoSuchNamespaceException"),
             Self::NoView(_) => (Is::NOT_FOUND, "NoSuchViewException"),
             Self::NotEmpty(_) => (Is::CONFLICT, "NamespaceNotEmptyException"),
@@ -117,6 +129,8 @@ impl IntoResponse for Failure {
             other => other.to_string(),
         };
         let error = json!({"message": message, "type": kind, "code": status.as_u16()});
-        (status, Json(json!({ "error": error }))).into_response()
+        let is_of_access = [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN].contains(&status);
+        let refused = is_of_access.then(|| Extension(Refused(message.lines().take(1).collect())));
+        (status, refused, Json(json!({ "error": error }))).into_response()
     }
 }

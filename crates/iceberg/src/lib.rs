@@ -1,7 +1,8 @@
 //! A lake as an Iceberg REST catalog, so that engines need no plug-in. See `spec/catalog.md`.
 //!
 //! ```text
-//! routes ─ mirror/   a version of a table as Iceberg's metadata, cached in the bucket
+//! routes ─ access/   who the caller is, what it has been granted, and the keys that it is lent
+//!        ├ mirror/   a version of a table as Iceberg's metadata, cached in the bucket
 //!        ├ views/    a view's definition as Iceberg's, and back
 //!        ├ whole/    a query's tables with all of a transaction or none
 //!        ├ duckdb/   the same for DuckDB, which picks its version by the clock
@@ -40,6 +41,7 @@ mod whole;
 mod write;
 
 use std::num::NonZeroUsize;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
@@ -47,8 +49,9 @@ use ledgerline::{Lake, Result, TableId};
 use ledgerline_serve::{DefaultToken, Listen};
 use lru::LruCache;
 use parking_lot::Mutex;
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::access::Tokens;
+use crate::access::{Access, Caller, Tokens};
 use crate::mirror::Mirrors;
 pub use crate::mirror::export::{Exported, export};
 
@@ -58,7 +61,7 @@ pub struct Args {
     /// Where to listen.
     #[command(flatten)]
     pub listen: Listen,
-    /// The bearer token that may read and write. With neither token, one is made up and printed.
+    /// The bearer token that may read and write. With neither token and no users, one is made up and printed.
     /// Each is taken only from its variable.
     #[arg(long, env = "LEDGERLINE_ICEBERG_TOKEN", hide_env_values = true)]
     pub token: Option<String>,
@@ -68,6 +71,9 @@ pub struct Args {
     /// What to do with neither.
     #[command(flatten)]
     pub default_token: DefaultToken,
+    /// Who else may use it.
+    #[command(flatten)]
+    pub users: ledgerline_access::Args,
 }
 
 const CLIENTS_AT_ONCE: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
@@ -76,9 +82,26 @@ const CLIENTS_AT_ONCE: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 /// cache loses it.
 type Turn = Arc<tokio::sync::Mutex<loads::Loads>>;
 
-/// What the handlers share.
+/// The catalog, as it serves one caller.
+#[derive(Clone)]
 struct Catalog {
+    /// History names the caller for what this commits.
     lake: Lake,
+    caller: Arc<Caller>,
+    shared: Arc<Shared>,
+}
+
+impl Deref for Catalog {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.shared
+    }
+}
+
+/// What all requests share.
+struct Shared {
+    access: Access,
     mirrors: Arc<Mirrors>,
     noting: Mutex<LruCache<(u64, TableId), Turn>>,
     sessions: Mutex<LruCache<u64, Arc<session::Remembered>>>,
@@ -92,9 +115,21 @@ struct Catalog {
 }
 
 impl Catalog {
-    fn new(lake: Lake) -> Self {
+    /// No grant binds this one.
+    fn new(lake: Lake, access: Access) -> Self {
+        Self { lake, caller: Arc::default(), shared: Shared::new(access).into() }
+    }
+
+    fn for_caller(&self, caller: Arc<Caller>) -> Self {
+        let lake = caller.name().map_or_else(|| self.lake.clone(), |it| self.lake.acting_for(it));
+        Self { lake, caller, shared: self.shared.clone() }
+    }
+}
+
+impl Shared {
+    fn new(access: Access) -> Self {
         Self {
-            lake,
+            access,
             mirrors: Mirrors::new().into(),
             noting: Mutex::new(LruCache::new(CLIENTS_AT_ONCE)),
             sessions: Mutex::new(LruCache::new(CLIENTS_AT_ONCE)),
@@ -110,17 +145,20 @@ impl Catalog {
 /// A catalog with its socket open.
 pub struct Server {
     socket: ledgerline_serve::Server,
-    tokens: Tokens,
+    catalog: Catalog,
     new_token: Option<String>,
 }
 
 impl Server {
     /// Makes no request of the bucket.
-    pub async fn bind(args: Args) -> Result<Self> {
+    pub async fn bind(lake: Lake, args: Args) -> Result<Self> {
         let (write, read) = (args.token.as_deref(), args.read_token.as_deref());
-        let new_token = args.default_token.make().filter(|_| write.or(read).is_none());
-        let tokens = Tokens::new(write.or(new_token.as_deref()), read)?;
-        Ok(Self { socket: args.listen.bind_for(tokens.read).await?, tokens, new_token })
+        let key = args.users.signing_key.as_deref();
+        key.map(ledgerline_access::Signer::check_key).transpose()?;
+        let new_token = args.default_token.make().filter(|_| write.or(read).or(key).is_none());
+        let tokens = Tokens::new(write.or(new_token.as_deref()), read, key)?;
+        let catalog = Catalog::new(lake.clone(), Access::new(tokens, &args.users, &lake)?);
+        Ok(Self { socket: args.listen.bind_for(tokens.door).await?, catalog, new_token })
     }
 
     /// Where engines reach it.
@@ -134,8 +172,11 @@ impl Server {
     }
 
     /// Serves the lake until `stop` is done.
-    pub async fn run(self, lake: Lake, stop: impl Future<Output = ()>) -> Result<()> {
-        let Self { socket: server, tokens, .. } = self;
-        server.run(routes::router(Catalog::new(lake), tokens), stop).await
+    pub async fn run(self, stop: impl Future<Output = ()>) -> Result<()> {
+        let Self { socket: server, catalog, .. } = self;
+        let router = routes::router(catalog.clone());
+        let _lease =
+            AbortOnDropHandle::new(tokio::spawn(async move { catalog.access.keep_grants().await }));
+        server.run(router, stop).await
     }
 }

@@ -62,11 +62,16 @@ impl Listing {
     }
 }
 
+fn no_pin(name: &str) -> Failure {
+    Failure::NoNamespace(format!("there is no pin {name:?}"))
+}
+
 fn refusal_of_twin(twin: &str) -> Failure {
     unsupported(format!("DuckDB cannot tell {twin:?} from a name in another case"))
 }
 
 impl Catalog {
+    /// What the caller may see.
     pub async fn listing(&self, when: &When) -> Result<Listing> {
         let catalog = self.lake.logs().lake().refresh().await?.state.catalog.clone();
         let names = match when {
@@ -74,12 +79,15 @@ impl Catalog {
             When::Pinned(name) => {
                 let pins = self.lake.pins().await?;
                 let pin = catalog.pins.get(name).filter(|_| pins.iter().any(|it| it.name == *name));
-                let missing = || Failure::NoNamespace(format!("there is no pin {name:?}"));
-                let tables = pin.ok_or_else(missing)?.tables.iter();
+                let tables = pin.ok_or_else(|| no_pin(name))?.tables.iter();
                 tables.map(|(name, (id, _))| (name.clone(), *id)).collect()
             }
         };
-        Ok(Listing(namespaces::Listing::new(catalog, names)))
+        let listing = Listing(self.visible(catalog, names).await?);
+        match when {
+            When::Pinned(name) if !listing.catalog.pins.contains_key(name) => Err(no_pin(name)),
+            _ => Ok(listing),
+        }
     }
 
     /// Fails if there is no such namespace.

@@ -2,9 +2,11 @@
 
 use axum::http::HeaderMap;
 use bytes::Bytes;
+use ledgerline::grants::Right;
 use ledgerline::{Kind, TableId, TableView, Time, Version};
-use serde_json::{Value, json};
+use serde_json::Value;
 
+use crate::access::Answer;
 use crate::client::{Client, Handle, Library, needs_history};
 use crate::failure::{Failure, Result, unsupported};
 use crate::loads::Occasion;
@@ -22,7 +24,7 @@ impl Catalog {
         TableName { name, when }: TableName,
         opens: bool,
         headers: &HeaderMap,
-    ) -> Result<Bytes> {
+    ) -> Result<Answer> {
         let asked = self.lake.logs().objects().now();
         let (library, client) = (Library::of(headers), Client::of(headers));
         if when == NOW && opens {
@@ -31,13 +33,14 @@ impl Catalog {
         if let Some(handle) = client.and_then(Client::frozen).filter(|_| when == NOW) {
             let table = self.lake.table_by_id(handle.table, &name);
             let served = self.mirrors.brief_at(&table, handle.opened).await?;
-            return self.shared_answer(&served, headers).await;
+            return Ok(Answer::new(self.shared_answer(&served, headers).await?, served, None));
         }
         let view = self.view(&name, &when).await?;
         if library == Library::DuckDb && when == NOW {
             let names = self.check_names_for_duckdb(&view, &name, &when);
             let answer = self.latest_for_duckdb(view.clone(), asked, headers);
-            return Ok(futures::try_join!(names, answer)?.1.to_string().into());
+            let (answer, served) = futures::try_join!(names, answer)?.1;
+            return Ok(Answer::new(answer.to_string(), served, None));
         } else if library == Library::DuckDb {
             self.check_names_for_duckdb(&view, &name, &when).await?;
         }
@@ -53,21 +56,21 @@ impl Catalog {
         let is_noted = library == Library::Java && needs_history(library, client);
         if is_noted || when != NOW {
             let occasion = Occasion { opens, is_latest: when == NOW };
-            return Ok(self
-                .own_answer(&served, occasion, asked, headers)
-                .await?
-                .to_string()
-                .into());
+            let (answer, handle) = self.own_answer(&served, occasion, asked, headers).await?;
+            return Ok(Answer::new(answer.to_string(), served, handle));
         }
-        let answer = self.shared_answer(&served, headers).await?;
         let handle = self.handle(served.view().table().id(), served.version());
-        Ok(match config(handle, headers) {
-            Some(config) => with_config(&answer, &config),
-            None => answer,
-        })
+        Ok(Answer::new(self.shared_answer(&served, headers).await?, served, Some(handle)))
     }
 
+    /// The table that a name stands for, if the caller may read it.
     pub async fn view(&self, name: &str, when: &When) -> Result<TableView> {
+        self.find(Right::Read, name, when).await?;
+        let view = self.anybodys_view(name, when).await?;
+        self.require(Right::Read, view.table().id(), name).await.map(|()| view)
+    }
+
+    async fn anybodys_view(&self, name: &str, when: &When) -> Result<TableView> {
         let lake = &self.lake;
         match when {
             When::At(target) => {
@@ -132,7 +135,7 @@ impl Catalog {
         occasion: Occasion,
         asked: Time,
         headers: &HeaderMap,
-    ) -> Result<Value> {
+    ) -> Result<(Value, Option<Handle>)> {
         let (library, client, view) = (Library::of(headers), Client::of(headers), served.view());
         let mut answer = match occasion.is_latest {
             true => self.with_history(served, headers).await?,
@@ -145,17 +148,17 @@ impl Catalog {
             _ => {}
         }
         self.note_load(client, &answer, occasion).await?;
-        if occasion.opens {
-            let handle = self.open_handle(headers, &mut answer, view.table().id(), view.version());
-            if let Some(client) = client.filter(|it| it.reports && occasion.is_latest) {
-                let opening = Opening::of(view, handle, asked);
-                futures::try_join!(
-                    self.lend_list(client, opening, &mut answer["metadata"]),
-                    self.open_unnamed(client, opening, view)
-                )?;
-            }
+        let handle = occasion.opens.then(|| self.handle(view.table().id(), view.version()));
+        if let Some((client, handle)) =
+            client.filter(|it| it.reports && occasion.is_latest).zip(handle)
+        {
+            let opening = Opening::of(view, handle.id, asked);
+            futures::try_join!(
+                self.lend_list(client, opening, &mut answer["metadata"]),
+                self.open_unnamed(client, opening, view)
+            )?;
         }
-        Ok(answer)
+        Ok((answer, handle))
     }
 
     /// The latest version, for a load or as the answer to a commit.
@@ -175,31 +178,8 @@ impl Catalog {
         Ok(answer)
     }
 
-    /// Gives a Java client the token for all its later requests through this table. Returns the handle's id.
-    pub fn open_handle(
-        &self,
-        headers: &HeaderMap,
-        answer: &mut Value,
-        table: TableId,
-        opened: Version,
-    ) -> u64 {
-        let handle = self.handle(table, opened);
-        if let Some(config) = config(handle, headers) {
-            answer["config"] = config;
-        }
-        handle.id
-    }
-
-    fn handle(&self, table: TableId, opened: Version) -> Handle {
+    /// A new one. A Java client is given its token, for all later requests through this table.
+    pub fn handle(&self, table: TableId, opened: Version) -> Handle {
         Handle { id: self.lake.logs().objects().env().random(), opened, table }
     }
-}
-
-fn config(handle: Handle, headers: &HeaderMap) -> Option<Value> {
-    Client::of(headers).and_then(|_| handle.token(headers)).map(|token| json!({ "token": token }))
-}
-
-/// `answer` is a JSON object that has other members.
-fn with_config(answer: &[u8], config: &Value) -> Bytes {
-    [format!(r#"{{"config":{config},"#).as_bytes(), &answer[1..]].concat().into()
 }

@@ -31,7 +31,16 @@ impl Table {
     /// Drops it, unless a row has come or gone after `version`, or it has lost its name.
     pub async fn drop_if_unchanged(&self, version: Version) -> Result<()> {
         let basis = Basis { version, read: Some(Filter::ALL), seen: None };
-        self.lake.writer().drop_table_from(self.id, self.name(), Some(basis)).await?;
+        self.drop_from(Some(basis)).await
+    }
+
+    /// Drops this very table, unless it has lost its name.
+    pub async fn drop_itself(&self) -> Result<()> {
+        self.drop_from(None).await
+    }
+
+    async fn drop_from(&self, basis: Option<Basis>) -> Result<()> {
+        self.lake.writer().drop_table_from(self.id, self.name(), basis).await?;
         Box::pin(ledgerline_cleanup::copy_places(self.lake.writer(), self.id)).await;
         Ok(())
     }

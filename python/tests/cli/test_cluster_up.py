@@ -4,7 +4,9 @@ import os
 import re
 import signal
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import ledgerline as ll
 import pytest
@@ -109,3 +111,19 @@ def test_a_new_cluster_may_start_with_an_outage(run):
     with pytest.raises(ll.UnavailableError):
         open_lake(up, timeout=1).tables()
     assert open_lake(run("up", "--heal")).tables() == []
+
+
+def test_its_catalog_lends_keys_to_a_user(
+    run: Callable[..., Any], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    up = run("up", "--nodes", 1, "--relays", 0)
+    lake = open_lake(up)
+    lake.create_table("t", SCHEMA).append(rows(1))
+    lake.grant("read", tables="t", users="ada")
+    with monkeypatch.context() as patch:
+        for name, value in up["catalog"]["env"].items():
+            patch.setenv(name, value)
+        token = run_json("--lake", up["lake"], "token", "ada")["token"]
+    table = RestCatalog("lake", uri=up["catalog"]["endpoint"], token=token).load_table("default.t")
+    assert table.io.properties["s3.access-key-id"] != up["access_key_id"]
+    assert table.scan().to_arrow()["id"].to_pylist() == [1]

@@ -1,6 +1,10 @@
 //! Who may do what through the catalog.
 
+use std::time::Duration;
+
 use ledgerline::grants::{Grant, GrantRow, On, right_named};
+use ledgerline_access::{Claims, Signer};
+use ledgerline_serve::make_private;
 use serde_json::json;
 
 use crate::context::Context;
@@ -113,6 +117,28 @@ impl List {
         });
         let header = [&["time", "by", "operation"], &COLUMNS[..]].concat();
         context.print(Vec::from_iter(json), grid(&header, rows))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Token {
+    user: String,
+    /// How long it lasts.
+    #[arg(long, default_value = "8h", value_name = "SPAN", value_parser = time::span)]
+    ttl: Duration,
+    /// The catalog's. It is taken only from its variable.
+    #[arg(long, env = "LEDGERLINE_SIGNING_KEY", hide_env_values = true)]
+    signing_key: String,
+}
+
+impl Token {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let lake = context.lake()?;
+        let expires = lake.logs().objects().now() + self.ttl;
+        let claims = Claims { user: self.user, expires, ..Claims::default() };
+        let token = Signer::new(&self.signing_key, lake.address())?.sign(&claims);
+        make_private(std::io::stdout())?;
+        context.print(json!({"token": token, "expires": time::show(expires)}), &token)
     }
 }
 

@@ -78,6 +78,8 @@ pub enum Command {
     Grants(grants::List),
     /// Pin some tables, and write them out as Iceberg tables that need no server.
     Export(export::Export),
+    /// Print a token with which a user can use the catalog, where there is no OIDC issuer.
+    Token(grants::Token),
     /// Say whether the lake is well, and if not, why and what to do. Exits with 1 if it is not.
     Status,
     /// Merge small files, and rewrite those with many deleted rows.
@@ -175,6 +177,7 @@ impl Command {
             Self::Revoke(command) => command.run(context, true).await,
             Self::Group(command) => command.run(context).await,
             Self::Grants(command) => command.run(context).await,
+            Self::Token(command) => command.run(context),
             Self::Adopt(command) => command.run(context).await,
             Self::Import(command) => command.run(context).await,
             Self::Status => status::status(context).await,

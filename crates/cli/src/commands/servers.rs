@@ -22,11 +22,11 @@ pub async fn console(context: &Context, args: ledgerline_console::Args) -> Resul
 
 pub async fn catalog(context: &Context, args: ledgerline_iceberg::Args) -> Result<()> {
     let (lake, stop) = (context.lake()?.clone(), terminated());
-    let catalog = ledgerline_iceberg::Server::bind(args).await?;
+    let catalog = ledgerline_iceberg::Server::bind(lake, args).await?;
     let (url, token) = (catalog.url(), catalog.new_token());
     let text = token.map_or_else(|| url.clone(), |token| format!("{url}\ntoken={token}"));
     let _file = announce(context, &url, token, &text)?;
-    Ok(catalog.run(lake, stop).await?)
+    Ok(catalog.run(stop).await?)
 }
 
 /// A token is printed only if the server made it up. A pipe or a socket may lead to a log, so it is

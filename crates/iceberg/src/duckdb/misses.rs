@@ -4,10 +4,9 @@
 //! reads any Python frame of that name. But after each miss it first asks whether the namespace
 //! exists, and an error ends the query. So that question is refused if it follows a load that succeeded.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{MatchedPath, RawPathParams, Request, State};
+use axum::extract::{MatchedPath, RawPathParams, Request};
 use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
@@ -15,6 +14,7 @@ use futures::future::OptionFuture;
 use ledgerline::{TableId, Time};
 
 use crate::Catalog;
+use crate::access::Gate;
 use crate::client::{Client, is_duckdb_1};
 use crate::failure::{Failure, Result};
 use crate::mirror::twins::LONGEST_TRANSACTION;
@@ -26,13 +26,13 @@ use crate::session::{Event, Opening, Session};
 const LONGEST_LOAD: Duration = Duration::from_secs(30);
 
 pub async fn guard(
-    State(catalog): State<Arc<Catalog>>,
+    gate: Gate,
     route: MatchedPath,
     path: RawPathParams,
     request: Request,
     next: Next,
 ) -> Result<Response> {
-    let headers = request.headers();
+    let (catalog, headers) = (gate.for_anyone(), request.headers());
     let Some(Client { id, .. }) = Client::of_any(headers).filter(|_| is_duckdb_1(headers)) else {
         return Ok(next.run(request).await);
     };

@@ -24,7 +24,7 @@ impl Catalog {
         view: TableView,
         asked: Time,
         headers: &HeaderMap,
-    ) -> Result<Value> {
+    ) -> Result<(Value, Served)> {
         let client = Client::of_any(headers);
         let connected = client.map(|client| client.connected).unwrap_or_default();
         // It may have connected to a server whose clock is ahead of this one's.
@@ -53,9 +53,9 @@ impl Catalog {
         served.steer_duckdb(&mut response["metadata"]);
         match is_duckdb_1(headers) {
             true => _ = logs::log_snapshots(&mut response["metadata"], &self.lake, &twins),
-            false => log_metadata(&served, &mut response["metadata"], &twins).await?,
+            false => log_metadata(self, &served, &mut response["metadata"], &twins).await?,
         }
-        Ok(response)
+        Ok((response, served))
     }
 
     /// Has DuckDB take a version that it asked for by name, whenever its transaction began.
@@ -83,11 +83,19 @@ impl Catalog {
 }
 
 /// Each load stores its own files, since they name the folder to which its transaction writes.
-async fn log_metadata(served: &Served, metadata: &mut Value, twins: &Twins) -> Result<()> {
+async fn log_metadata(
+    catalog: &Catalog,
+    served: &Served,
+    metadata: &mut Value,
+    twins: &Twins,
+) -> Result<()> {
     let stretches = logs::stretches(twins);
     let entries = stretches.iter().map(async |(from, shown)| {
         let file = match shown {
-            Ok(twin) => served.store(&logs::metadata_of_twin(served, metadata, twin)).await?,
+            Ok(twin) => {
+                let metadata = logs::metadata_of_twin(served, metadata, twin).to_string();
+                served.store(catalog.with_own_folder(&metadata)).await?
+            }
             Err(refusal) => refusal.name.to_owned(),
         };
         Result::<_>::Ok((*from, file))

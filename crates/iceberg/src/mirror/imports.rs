@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline::{Error, LiveFile, Time};
 use ledgerline_data::check_seal;
-use ledgerline_format::{FileId, IdSet};
+use ledgerline_format::{FileId, Filter, IdSet, Location};
 
 use super::{Dead, Mirrors, Served};
 use crate::failure::Result;
@@ -17,6 +17,23 @@ const FILES_AT_ONCE: usize = 64;
 pub struct Checked {
     /// A date at which each was as sealed.
     dates: BTreeMap<FileId, Time>,
+}
+
+impl Served {
+    pub fn has_imports(&self) -> bool {
+        self.mirror.chunks.iter().any(|chunk| chunk.oldest_import.is_some())
+    }
+
+    /// The URIs of the imported files that engines read in place.
+    pub async fn imports(&self) -> Result<Vec<String>> {
+        let files = self.view.files(&Filter::ALL).await?.into_iter();
+        let in_place = files.filter(|live| !self.mirror.copies.contains_key(&live.id));
+        let uri = |live: LiveFile| match live.file.location {
+            Location::Imported(uri) => Some(uri),
+            _ => None,
+        };
+        Ok(in_place.filter_map(uri).collect())
+    }
 }
 
 impl Mirrors {

@@ -194,11 +194,11 @@ impl Served {
     }
 
     /// Puts other metadata in the cache, and gives its URI.
-    pub async fn store(&self, metadata: &Value) -> Result<String> {
+    pub async fn store(&self, metadata: String) -> Result<String> {
         let (table, objects) = (self.view.table(), self.view.table().lake().logs().objects());
         let (folder, unique) = (layout::cache(table.id(), self.mirror.day), objects.env().random());
         let key = format!("{folder}{unique:016x}.metadata.json");
-        objects.put(&key, metadata.to_string().into(), Hedging::Normal).await?;
+        objects.put(&key, metadata.into(), Hedging::Normal).await?;
         Ok(format!("{}{key}", self.mirror.lake_uri))
     }
 

@@ -1,16 +1,16 @@
 //! The endpoints for views. Only a view's present text is shown, and never an owner.
 
-use std::sync::Arc;
-
-use axum::extract::{Path, State};
+use axum::extract::Path;
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use ledgerline::{Error, NamedView, Target};
+use ledgerline::grants::Right;
+use ledgerline::{Error, Kind, NamedView, Target};
 use serde_json::{Value, json};
 
 use self::protocol::{CommitView, CreateView, render};
 use crate::Catalog;
+use crate::access::Gate;
 use crate::client::{Client, Library};
 use crate::failure::{Failure, Result, invalid, unsupported};
 use crate::names::{NOW, Namespace, SEPARATOR, TableName, When};
@@ -28,10 +28,9 @@ pub const ENDPOINTS: [&str; 7] = [
     "POST /v1/{prefix}/views/rename",
 ];
 
-type Shared = State<Arc<Catalog>>;
 type ViewPath = Path<(String, String)>;
 
-pub fn routes() -> Router<Arc<Catalog>> {
+pub fn routes() -> Router {
     let view = get(load).head(exists).post(commit).delete(drop_view);
     Router::new()
         .route("/v1/namespaces/{namespace}/views", get(list).post(create))
@@ -47,9 +46,9 @@ fn of_view(failure: impl Into<Failure>) -> Failure {
     }
 }
 
-async fn list(State(catalog): Shared, Path(name): Path<String>) -> Result<Json<Value>> {
+async fn list(gate: Gate, Path(name): Path<String>) -> Result<Json<Value>> {
     let (namespace, levels) = (Namespace::parse(&name)?, Vec::from_iter(name.split(SEPARATOR)));
-    let listing = catalog.listing(&namespace.when).await?;
+    let listing = gate.listing(&namespace.when).await?;
     listing.properties(&namespace)?;
     let views = listing.views.iter().filter(|_| namespace.when == NOW);
     let members = views.filter_map(|view| namespace.member(view));
@@ -57,8 +56,20 @@ async fn list(State(catalog): Shared, Path(name): Path<String>) -> Result<Json<V
     Ok(Json(json!({"identifiers": Vec::from_iter(identifiers)})))
 }
 
-async fn find(catalog: &Catalog, (namespace, name): &(String, String)) -> Result<NamedView> {
-    let TableName { name, when } = TableName::parse(namespace, name).map_err(of_view)?;
+async fn find<'a>(
+    gate: &'a Gate,
+    right: Right,
+    (namespace, name): &(String, String),
+) -> Result<(&'a Catalog, NamedView)> {
+    let name = TableName::parse(namespace, name).map_err(of_view)?;
+    // A table's name must be no view's to whoever may only read that table.
+    let (catalog, _) = gate.table(Right::Read, &name).await.map_err(of_view)?;
+    let view = named(catalog, name).await?;
+    catalog.require(right, view.id(), view.name()).await.map_err(of_view)?;
+    Ok((catalog, view))
+}
+
+async fn named(catalog: &Catalog, TableName { name, when }: TableName) -> Result<NamedView> {
     let lake = &catalog.lake;
     let is_view = match when {
         NOW => return lake.sql_view(&name, Target::Latest).await.map_err(of_view),
@@ -74,12 +85,8 @@ async fn find(catalog: &Catalog, (namespace, name): &(String, String)) -> Result
     })
 }
 
-async fn load(
-    State(catalog): Shared,
-    Path(path): ViewPath,
-    headers: HeaderMap,
-) -> Result<Json<Value>> {
-    let view = find(&catalog, &path).await?;
+async fn load(gate: Gate, Path(path): ViewPath, headers: HeaderMap) -> Result<Json<Value>> {
+    let (catalog, view) = find(&gate, Right::Read, &path).await?;
     // Spark would run another dialect's text as its own, in which "a" is a string and 7 / 2 is 3.5.
     if Library::of(&headers) == Library::Java && !Client::of(&headers).is_some_and(|it| it.is_trino)
     {
@@ -88,33 +95,32 @@ async fn load(
     render(&catalog.lake, &view).map(Json)
 }
 
-async fn exists(State(catalog): Shared, Path(path): ViewPath) -> Result<StatusCode> {
-    find(&catalog, &path).await.map(|_| StatusCode::NO_CONTENT)
+async fn exists(gate: Gate, Path(path): ViewPath) -> Result<StatusCode> {
+    find(&gate, Right::Read, &path).await.map(|_| StatusCode::NO_CONTENT)
 }
 
 async fn create(
-    State(catalog): Shared,
+    gate: Gate,
     Path(namespace): Path<String>,
     body: Body<CreateView>,
 ) -> Result<Json<Value>> {
     let request = read(body)?;
     let name = TableName::parse(&namespace, &request.name).map_err(invalid)?.writable()?;
-    catalog.namespace(&Namespace::parse(&namespace)?).await?;
+    let namespace = Namespace::parse(&namespace)?;
+    let catalog = gate.namespace(Right::Create, &namespace).await?;
+    catalog.namespace(&namespace).await?;
     let id = catalog.lake.create_view(&name, request.define(&catalog.lake)?).await?;
-    saved(&catalog, id, &name).await
+    catalog.grant_to_creator(id, &name).await?;
+    saved(catalog, id, &name).await
 }
 
-async fn commit(
-    State(catalog): Shared,
-    Path(path): ViewPath,
-    body: Body<CommitView>,
-) -> Result<Json<Value>> {
+async fn commit(gate: Gate, Path(path): ViewPath, body: Body<CommitView>) -> Result<Json<Value>> {
     let (request, name) = (read(body)?, TableName::parse(&path.0, &path.1)?.writable()?);
-    let now = find(&catalog, &path).await?;
+    let (catalog, now) = find(&gate, Right::Manage, &path).await?;
     if let Some(next) = request.revise(&catalog.lake, &now)? {
         catalog.lake.redefine_view(&now, next).await.map_err(of_view)?;
     }
-    saved(&catalog, now.id(), &name).await
+    saved(catalog, now.id(), &name).await
 }
 
 /// The answer to a write, which is saved whatever has become of the view since.
@@ -123,14 +129,15 @@ async fn saved(catalog: &Catalog, id: ledgerline::TableId, name: &str) -> Result
     answer.await.map(Json).map_err(|error| Failure::Unknown(error.to_string()))
 }
 
-async fn drop_view(State(catalog): Shared, Path(path): ViewPath) -> Result<StatusCode> {
+async fn drop_view(gate: Gate, Path(path): ViewPath) -> Result<StatusCode> {
     let name = TableName::parse(&path.0, &path.1).map_err(of_view)?.writable()?;
-    catalog.lake.drop_view(&name).await.map_err(of_view).map(|()| StatusCode::NO_CONTENT)
+    gate.drop(Kind::View, &name).await.map_err(of_view).map(|()| StatusCode::NO_CONTENT)
 }
 
-async fn rename(State(catalog): Shared, body: Body<Rename>) -> Result<StatusCode> {
+async fn rename(gate: Gate, body: Body<Rename>) -> Result<StatusCode> {
     let Rename { source, destination } = read(body)?;
-    catalog.namespace(&destination.namespace()?).await?;
-    let (from, to) = (source.writable()?, destination.writable()?);
-    catalog.lake.rename_view(&from, &to).await.map_err(of_view).map(|()| StatusCode::NO_CONTENT)
+    match gate.rename(Kind::View, &source.writable()?, &destination).await {
+        Err(missing @ Failure::Lake(_)) => Err(of_view(missing)),
+        renamed => renamed.map(|()| StatusCode::NO_CONTENT),
+    }
 }

@@ -27,6 +27,7 @@ use std::sync::Arc;
 
 use futures::future::{OptionFuture, try_join_all};
 use futures::{TryFutureExt, join, try_join};
+use ledgerline::grants::Right;
 use ledgerline::{Error, Operation, Reason, Table, TableId, TableView, Target, Version};
 use ledgerline_commit::Edit;
 use ledgerline_data::Shape;
@@ -156,7 +157,7 @@ impl Catalog {
         name: &str,
         request: CreateTable,
         sender: Sender,
-    ) -> Result<(TableId, Value)> {
+    ) -> Result<(TableId, Value, Option<Served>)> {
         if request.location.is_some_and(|at| !at.starts_with(&metadata::any_location(&self.lake))) {
             return Err(unsupported("the catalog decides a table's location"));
         }
@@ -176,11 +177,13 @@ impl Catalog {
         properties::check(&request.properties, &metadata.properties(), true)?;
         if request.stage_create {
             let metadata = metadata.render(&[Schema::of(&definition)?], &[]);
-            return Ok((table, json!({ "metadata": metadata })));
+            self.note_staging(table, name).await?;
+            return Ok((table, json!({ "metadata": metadata }), None));
         }
         lake.writer().create_table_at(table, name, definition, Change::default()).await?;
+        self.grant_to_creator(table, name).await?;
         let served = self.after_commit(&lake.table_by_id(table, name), sender).await?;
-        Ok((table, served.response(sender.0)))
+        Ok((table, served.response(sender.0), Some(served)))
     }
 
     /// Commits to one table, and gives its new metadata.
@@ -198,6 +201,7 @@ impl Catalog {
             }
             let now = self.view(name, &NOW).await?;
             if request.replaces() {
+                self.require(Right::Manage, now.table().id(), name).await?;
                 let replace = Box::pin(self.replace(&now, request, sender));
                 return replace.await.map_err(Failure::of_commit);
             }
@@ -230,6 +234,8 @@ impl Catalog {
     async fn finish_creating(&self, name: &str, wish: Wish, library: Library) -> Result<Saved> {
         let id = wish.uuid.as_deref().and_then(metadata::table_of_uuid);
         let (id, schema) = id.zip(wish.schema.as_ref()).ok_or_else(|| invalid("stage it first"))?;
+        self.require_to_name(name).await?;
+        self.require_to_fill(id, name).await?;
         let definition = define::create(schema, None, wish.order.as_ref(), &wish.set)?;
         define::check_same(&definition, schema)?;
         wish.check_fits(&self.lake, id, &definition)?;
@@ -246,7 +252,9 @@ impl Catalog {
         let rows = folder.adopt(&shape, &uploads).await?.files;
         let rows = self.identified(&wish, &uploads, rows.into())?;
         match self.lake.writer().create_table_at(id, name, definition, rows).await {
-            Ok(_) => Ok((id, adopt::litter(&uploads))),
+            // It named a table that exists, and a batch that a stream has saved there.
+            Ok(saved) if saved.replayed => Ok((id, adopt::litter(&uploads))),
+            Ok(_) => self.grant_to_creator(id, name).await.map(|()| (id, adopt::litter(&uploads))),
             // The id has its table, so this is a repeat, though perhaps with no snapshot to show it.
             Err(error @ Error::Conflict { .. }) => Err(Failure::Unknown(error.to_string())),
             Err(error) => Err(error.into()),
@@ -260,6 +268,7 @@ impl Catalog {
         request: CommitTable,
         sender: Sender,
     ) -> Result<Option<Prepared>> {
+        self.require(Right::Write, now.table().id(), now.table().name()).await?;
         let (mut wish, table) = (Wish::new(request.updates)?, now.table());
         let earlier = wish.earlier_revision(&request.requirements)?;
         let required = Required::check(request.requirements, &wish, now)?;
@@ -270,6 +279,9 @@ impl Catalog {
         let day = layout::cache_day(self.lake.logs().objects().now());
         let shown = metadata_of(now, day).properties();
         let definition = define::revise(now.definition(), &wish, &shown)?.map(Arc::new);
+        if definition.is_some() {
+            self.require(Right::Manage, table.id(), table.name()).await?;
+        }
         let prepared = match wish.snapshots.is_empty() {
             true => alter(table, definition),
             false => self.change_rows(now, &wish, definition, sender).await?,

@@ -47,6 +47,12 @@ impl Catalog {
         failure: Failure,
     ) -> Result<TableId> {
         let Some(commit) = commit else { return Err(failure) };
+        // The request chooses this table, whatever it names.
+        match self.require_to_fill(commit.table, &commit.table.to_string()).await {
+            Ok(_) => {}
+            Err(refusal) if refusal.is_refusal() => return Err(failure),
+            Err(error) => return Err(Failure::Unknown(format!("{failure}, and then {error}"))),
+        }
         let fate = match self.fate(&commit).await {
             Ok(Fate::Open) if failure.is_refusal() => self.bar(&commit).await,
             fate => fate,

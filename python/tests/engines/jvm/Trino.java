@@ -3,6 +3,7 @@ import static io.trino.testing.TestingSession.testSessionBuilder;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Throwables;
 import io.trino.plugin.iceberg.IcebergPlugin;
+import io.trino.spi.security.Identity;
 import io.trino.testing.MaterializedRow;
 import io.trino.testing.StandaloneQueryRunner;
 import java.io.BufferedReader;
@@ -27,11 +28,17 @@ public class Trino {
         for (String line; (line = requests.readLine()) != null; ) {
             Map<String, Object> reply;
             try {
+                // A verb, a statement, and perhaps its user.
                 var request = json.readValue(line, String[].class);
                 if (request[0].equals("port")) {
                     reply = Map.of("result", trino.getCoordinator().getBaseUrl().getPort());
                 } else {
-                    var rows = trino.execute(request[1]).getMaterializedRows();
+                    var session = testSessionBuilder(trino.getDefaultSession());
+                    if (request.length > 2) {
+                        var user = Identity.ofUser(request[2]);
+                        session.setIdentity(user).setOriginalIdentity(user);
+                    }
+                    var rows = trino.execute(session.build(), request[1]).getMaterializedRows();
                     reply = Map.of("result", rows.stream().map(MaterializedRow::getFields).toList());
                 }
             } catch (RuntimeException error) {

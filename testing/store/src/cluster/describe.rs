@@ -4,8 +4,11 @@ use ledgerline_serve::console_link;
 
 use super::layout::Layout;
 use super::process::Process;
-use super::servers::CATALOG_TOKEN;
+use super::servers::{CATALOG_TOKEN, SIGNING_KEY};
 use crate::cloud::Counts;
+
+const FOR_USERS: &str = "# The catalog lends keys to users. Try `ledgerline grant read --whole-lake \
+                         --user ada`, and give an engine only `ledgerline token ada`";
 
 /// Lines that a shell can evaluate.
 pub fn cluster(layout: &Layout) -> String {
@@ -28,7 +31,10 @@ pub fn cluster(layout: &Layout) -> String {
         env.insert("LEDGERLINE_LAKE".into(), layout.lake.clone());
         let token = layout.catalog.as_ref().and_then(|catalog| catalog.token.clone());
         env.extend(token.map(|token| (CATALOG_TOKEN.into(), token)));
+        let key = layout.catalog.as_ref().and_then(|catalog| catalog.env.get(SIGNING_KEY));
+        env.extend(key.map(|key| (SIGNING_KEY.into(), key.clone())));
         lines.extend(env.iter().map(|(name, value)| format!("export {name}={}", quoted(value))));
+        lines.extend(key.map(|_| FOR_USERS.to_owned()));
         lines.push(format!(
             "# To survive a node's loss, give Ledgerline AWS_ENDPOINT_URL={}",
             layout.endpoint

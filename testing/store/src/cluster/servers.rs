@@ -9,6 +9,9 @@ use super::process::{Process, set_variables};
 use crate::{Error, Result};
 
 pub const CATALOG_TOKEN: &str = "LEDGERLINE_ICEBERG_TOKEN";
+pub const SIGNING_KEY: &str = "LEDGERLINE_SIGNING_KEY";
+/// The store lends keys for a role of any name.
+const LEND_ROLE: (&str, &str) = ("LEDGERLINE_LEND_ROLE", "arn:aws:iam:::role/analysts");
 const CONSOLE_TOKEN: &str = "LEDGERLINE_CONSOLE_TOKEN";
 const USUAL_RELAYS: u16 = 2;
 
@@ -49,8 +52,13 @@ impl Choice {
             layout.maintainer = Some(layout.server("maintainer", 1, "maintain")?);
         }
         if is_new && !self.no_catalog {
-            layout.catalog =
-                Some(self.guard(layout.server("catalog", 1, "iceberg")?, CATALOG_TOKEN));
+            let mut catalog = self.guard(layout.server("catalog", 1, "iceberg")?, CATALOG_TOKEN);
+            if catalog.token.is_some() && layout.lake.starts_with("s3://") {
+                let key = hex::encode(rand::random::<[u8; 32]>());
+                catalog.env.insert(SIGNING_KEY.into(), key);
+                catalog.env.insert(LEND_ROLE.0.into(), LEND_ROLE.1.into());
+            }
+            layout.catalog = Some(catalog);
         }
         if is_new && !self.no_console {
             layout.console =
