@@ -48,7 +48,7 @@ pub use disk::free_bytes;
 pub use lookup::{Found, Reuse};
 pub use part::Entry;
 pub use root::Live;
-pub use row_map::RowMap;
+pub use row_map::{RowMap, Superseding, Taken};
 
 /// A handle remembers so many tables' indexes, besides those that are in use.
 const MOST_OPEN: usize = 1024;

@@ -5,7 +5,7 @@
 use std::io;
 use std::sync::Arc;
 
-use ledgerline_format::{RowId, Shards};
+use ledgerline_format::{RowId, Shards, Version};
 use parking_lot::Mutex;
 
 use crate::slice::Slice;
@@ -15,6 +15,34 @@ use crate::sorted::Entry;
 const SLICE_ROWS: u64 = 1 << 20;
 /// So many to a shard that the threads which fill them seldom meet.
 const LEAST_SLICES: u64 = 4;
+
+/// A change of one key.
+#[derive(Clone, Copy, Debug)]
+pub struct Superseding {
+    /// The key's hash.
+    pub hash: u128,
+    /// It supersedes the rows with ids below this.
+    pub below: RowId,
+    /// Its commit.
+    pub version: Version,
+}
+
+/// A row that has left a map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Taken {
+    /// Its id.
+    pub row: RowId,
+    /// The commit that superseded it.
+    pub version: Version,
+    /// The shard of its key.
+    pub shard: u32,
+}
+
+impl Superseding {
+    pub(crate) fn takes(&self, row: RowId) -> Taken {
+        Taken { row, version: self.version, shard: Shards::of(self.hash) }
+    }
+}
 
 /// Clones share their rows. Its calls may wait for the disk. After an error it is good for nothing.
 #[derive(Clone)]
@@ -72,25 +100,40 @@ impl RowMap {
         (slices > 0).then_some((shard, (((hash << Shards::BITS >> 64) * slices) >> 64) as usize))
     }
 
-    /// Adds rows that it does not hold, each with the hash of its key, but for those of other shards.
-    /// Says how many it has added.
-    pub fn insert(&self, rows: impl IntoIterator<Item = (u128, RowId)>) -> io::Result<u64> {
+    /// Does some work on each slice, with those of some items that belong to it, in their order.
+    fn deal<T: Clone>(
+        &self,
+        items: impl IntoIterator<Item = (u128, T)>,
+        mut work: impl FnMut(&mut Slice, &[T]) -> io::Result<()>,
+    ) -> io::Result<()> {
         let mut dealt =
             Vec::from_iter(self.shards.iter().map(|slices| vec![Vec::new(); slices.len()]));
-        let (mut count, mut first) = (0, 0);
-        for (hash, row) in rows {
+        let mut first = 0;
+        for (hash, item) in items {
             if let Some((shard, slice)) = self.place_of(hash) {
-                dealt[shard][slice].push(Entry::new(hash, row));
-                (count, first) = (count + 1, shard);
+                dealt[shard][slice].push(item);
+                first = shard;
             }
         }
         // Threads that all began at the first shard would queue behind each other.
         for (slices, dealt) in self.shards.iter().zip(&dealt).cycle().skip(first).take(dealt.len())
         {
-            for (slice, entries) in slices.iter().zip(dealt).filter(|(_, it)| !it.is_empty()) {
-                slice.lock().insert(entries)?;
+            for (slice, items) in slices.iter().zip(dealt).filter(|(_, it)| !it.is_empty()) {
+                work(&mut slice.lock(), items)?;
             }
         }
+        Ok(())
+    }
+
+    /// Adds rows that it does not hold, each with the hash of its key, but for those of other shards.
+    /// Says how many it has added.
+    pub fn insert(&self, rows: impl IntoIterator<Item = (u128, RowId)>) -> io::Result<u64> {
+        let mut count = 0;
+        let entries = rows.into_iter().map(|(hash, row)| (hash, Entry::new(hash, row)));
+        self.deal(entries, |slice, entries| {
+            count += entries.len() as u64;
+            slice.insert(entries)
+        })?;
         Ok(count)
     }
 
@@ -99,14 +142,11 @@ impl RowMap {
         self.slices().try_for_each(|slice| slice.lock().settle())
     }
 
-    /// Takes out the rows of some ascending hashes whose ids are below this.
-    pub fn take(&self, hashes: &[u128], below: RowId) -> io::Result<Vec<(u128, RowId)>> {
-        let mut taken = Vec::with_capacity(hashes.len());
-        for hashes in hashes.chunk_by(|a, b| self.place_of(*a) == self.place_of(*b)) {
-            if let Some((shard, slice)) = self.place_of(hashes[0]) {
-                self.shards[shard][slice].lock().take(hashes, below, &mut taken)?;
-            }
-        }
+    /// Takes out the rows that some changes of keys supersede. Each goes to the first that does.
+    pub fn take(&self, changes: impl IntoIterator<Item = Superseding>) -> io::Result<Vec<Taken>> {
+        let mut taken = Vec::new();
+        let changes = changes.into_iter().map(|change| (change.hash, change));
+        self.deal(changes, |slice, changes| slice.take(changes, &mut taken))?;
         Ok(taken)
     }
 
@@ -160,8 +200,14 @@ mod tests {
                 if step == 0 {
                     map.settle()?;
                 }
-                let mut gone = Vec::from_iter(rows.extract_if(.., |(hash, id)| keys.contains(hash) && *id < below));
-                let mut taken = map.take(&Vec::from_iter(keys), below)?;
+                let changes = [(below / 2, 1), (below, 2)].into_iter().flat_map(|(below, version)| {
+                    keys.iter().map(move |&hash| Superseding { hash, below, version })
+                });
+                let gone = rows.extract_if(.., |(hash, id)| keys.contains(hash) && *id < below);
+                let mut gone = Vec::from_iter(gone.map(|(hash, row)| {
+                    Taken { row, version: 1 + u64::from(row >= below / 2), shard: Shards::of(hash) }
+                }));
+                let mut taken = map.take(changes)?;
                 gone.sort_unstable();
                 taken.sort_unstable();
                 prop_assert_eq!(taken, gone);

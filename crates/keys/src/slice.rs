@@ -3,16 +3,20 @@
 //! So a key costs at most one read of the disk. When the memory is full, the file is written anew.
 
 use std::fs::File;
+use std::hint::black_box;
 use std::io::{self, Read, Seek, Write};
 
 use crc32c::{crc32c, crc32c_append};
 use ledgerline_format::RowId;
 
+use crate::row_map::{Superseding, Taken};
 use crate::sorted::{Entry, Sorted, Writer, damaged};
 
 /// A bucket is searched from end to end, and its own overhead is that of one entry.
 const BUCKET_ENTRIES: u64 = 24;
 const BUCKET_GROWTH: usize = 4;
+/// The buckets of so many keys are brought into the cache together.
+const FETCHED_AT_ONCE: usize = 32;
 /// The places of so many entries that have left the file take the memory of one that is held.
 const TAKEN_PER_ENTRY: u64 = 8;
 /// A file is also written anew once one of its entries in so many has left it.
@@ -42,15 +46,15 @@ impl Slice {
         Self { shared_bits, buckets, in_memory, most_in_memory, sorted, waiting, is_settled }
     }
 
-    fn bucket_of(&mut self, hash: u128) -> &mut Vec<Entry> {
-        let place = ((hash << self.shared_bits >> 64) * self.buckets.len() as u128) >> 64;
-        &mut self.buckets[place as usize]
+    fn place_of(&self, hash: u128) -> usize {
+        (((hash << self.shared_bits >> 64) * self.buckets.len() as u128) >> 64) as usize
     }
 
     /// Adds rows that it does not hold.
     pub fn insert(&mut self, entries: &[Entry]) -> io::Result<()> {
         for entry in entries {
-            let bucket = self.bucket_of(entry.hash());
+            let place = self.place_of(entry.hash());
+            let bucket = &mut self.buckets[place];
             match bucket.capacity() {
                 0 => bucket.reserve_exact(BUCKET_ENTRIES as usize),
                 full if full == bucket.len() => bucket.reserve_exact(BUCKET_GROWTH.max(full / 8)),
@@ -62,22 +66,32 @@ impl Slice {
         self.make_room()
     }
 
-    /// Takes out the rows of some ascending hashes whose ids are below this. It must be settled.
-    pub fn take(
-        &mut self,
-        hashes: &[u128],
-        below: RowId,
-        taken: &mut Vec<(u128, RowId)>,
-    ) -> io::Result<()> {
+    /// Reads the start of some keys' buckets. No read depends on another, so the processor waits for
+    /// them all at once, where the searches would wait for each in turn.
+    fn fetch(&self, changes: &[Superseding]) {
+        let buckets = changes.iter().map(|change| &self.buckets[self.place_of(change.hash)]);
+        let rows = buckets.map(|bucket| bucket.first().map_or(0, |entry| entry.row));
+        black_box(rows.fold(0, RowId::wrapping_add));
+    }
+
+    /// Takes out the rows that some changes supersede, in their order. It must be settled.
+    pub fn take(&mut self, changes: &[Superseding], taken: &mut Vec<Taken>) -> io::Result<()> {
         let before = taken.len();
-        for &hash in hashes {
-            let gone =
-                self.bucket_of(hash).extract_if(.., |it| it.hash() == hash && it.row < below);
-            taken.extend(gone.map(|entry| (hash, entry.row)));
+        for changes in changes.chunks(FETCHED_AT_ONCE) {
+            self.fetch(changes);
+            for change in changes {
+                let (place, mut at) = (self.place_of(change.hash), 0);
+                let bucket = &mut self.buckets[place];
+                let is_gone = |it: &Entry| it.hash() == change.hash && it.row < change.below;
+                while let Some(further) = bucket[at..].iter().position(is_gone) {
+                    at += further;
+                    taken.push(change.takes(bucket.swap_remove(at).row));
+                }
+            }
         }
         self.in_memory -= (taken.len() - before) as u64;
         let Some(sorted) = &mut self.sorted else { return Ok(()) };
-        hashes.iter().try_for_each(|hash| sorted.take(*hash, below, taken))?;
+        sorted.take(changes, taken)?;
         self.make_room()
     }
 

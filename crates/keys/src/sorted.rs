@@ -11,6 +11,7 @@ use crc32c::crc32c;
 use ledgerline_format::{IdSet, RowId};
 
 use crate::part::{blocks_by_fences, prefix};
+use crate::row_map::{Superseding, Taken};
 
 const BLOCK_BYTES: usize = 4096;
 const BLOCK_ENTRIES: usize = BLOCK_BYTES / Entry::BYTES;
@@ -118,22 +119,24 @@ impl Sorted {
         self.taken.len()
     }
 
-    /// Takes out the rows of a hash whose ids are below this.
-    pub fn take(
-        &mut self,
-        hash: u128,
-        below: RowId,
-        taken: &mut Vec<(u128, RowId)>,
-    ) -> io::Result<()> {
-        let mut bytes = [0; BLOCK_BYTES];
-        for block in blocks_by_fences(&self.fences, hash).map(|block| block as usize) {
-            self.file.read_exact_at(&mut bytes, (block * BLOCK_BYTES) as u64)?;
-            let stored = self.open(block, &bytes)?;
-            let first = stored.partition_point(|it| Entry::from_bytes(it).hash() < hash);
-            let rest = stored[first..].iter().map(Entry::from_bytes);
-            let its = rest.take_while(|entry| entry.hash() == hash && entry.row < below);
-            for (entry, place) in its.zip(block * BLOCK_ENTRIES + first..) {
-                taken.extend(self.taken.insert(place as u64).then_some((hash, entry.row)));
+    /// Takes out the rows that some changes supersede, in their order.
+    pub fn take(&mut self, changes: &[Superseding], taken: &mut Vec<Taken>) -> io::Result<()> {
+        let (mut changes, mut bytes, mut held) = (changes.to_vec(), [0; BLOCK_BYTES], None);
+        // Those of one key keep their order, and those of one block share its read.
+        changes.sort_by_key(|change| change.hash);
+        for change @ Superseding { hash, below, .. } in changes {
+            for block in blocks_by_fences(&self.fences, hash).map(|block| block as usize) {
+                if held.replace(block) != Some(block) {
+                    self.file.read_exact_at(&mut bytes, (block * BLOCK_BYTES) as u64)?;
+                    self.check(block, &bytes)?;
+                }
+                let stored = self.entries_of(block, &bytes);
+                let first = stored.partition_point(|it| Entry::from_bytes(it).hash() < hash);
+                let rest = stored[first..].iter().map(Entry::from_bytes);
+                let its = rest.take_while(|entry| entry.hash() == hash && entry.row < below);
+                for (entry, place) in its.zip(block * BLOCK_ENTRIES + first..) {
+                    taken.extend(self.taken.insert(place as u64).then(|| change.takes(entry.row)));
+                }
             }
         }
         Ok(())
@@ -146,7 +149,9 @@ impl Sorted {
             bytes.resize((self.fences.len() - first).min(BLOCKS_AT_ONCE) * BLOCK_BYTES, 0);
             self.file.read_exact_at(&mut bytes, (first * BLOCK_BYTES) as u64)?;
             for (bytes, block) in bytes.chunks(BLOCK_BYTES).zip(first..) {
-                for (stored, place) in self.open(block, bytes)?.iter().zip(block * BLOCK_ENTRIES..)
+                self.check(block, bytes)?;
+                for (stored, place) in
+                    self.entries_of(block, bytes).iter().zip(block * BLOCK_ENTRIES..)
                 {
                     if taken.next_if_eq(&(place as u64)).is_none() {
                         give(Entry::from_bytes(stored))?;
@@ -157,9 +162,12 @@ impl Sorted {
         Ok(())
     }
 
-    fn open<'a>(&self, block: usize, bytes: &'a [u8]) -> io::Result<&'a [[u8; Entry::BYTES]]> {
-        (crc32c(bytes) == self.checksums[block]).then_some(()).ok_or_else(damaged)?;
-        Ok(&bytes.as_chunks().0[..BLOCK_ENTRIES.min(self.entries - block * BLOCK_ENTRIES)])
+    fn check(&self, block: usize, bytes: &[u8]) -> io::Result<()> {
+        (crc32c(bytes) == self.checksums[block]).then_some(()).ok_or_else(damaged)
+    }
+
+    fn entries_of<'a>(&self, block: usize, bytes: &'a [u8]) -> &'a [[u8; Entry::BYTES]] {
+        &bytes.as_chunks().0[..BLOCK_ENTRIES.min(self.entries - block * BLOCK_ENTRIES)]
     }
 }
 
@@ -173,6 +181,10 @@ mod tests {
         (0..20_000).map(|row| Entry::new(hash(row), row)).collect()
     }
 
+    fn superseding(entry: Entry) -> Superseding {
+        Superseding { hash: entry.hash(), below: entry.row + 1, version: entry.row }
+    }
+
     fn written() -> Sorted {
         let mut writer = Writer::new().unwrap();
         entries().into_iter().for_each(|entry| writer.push(entry).unwrap());
@@ -182,9 +194,8 @@ mod tests {
     #[test]
     fn each_row_is_given_up_once_whichever_block_has_it() {
         let (mut sorted, mut taken, mut left) = (written(), Vec::new(), Vec::new());
-        for entry in entries().into_iter().filter(|entry| entry.row.is_multiple_of(2)) {
-            sorted.take(entry.hash(), entry.row + 1, &mut taken).unwrap();
-        }
+        let even = entries().into_iter().filter(|entry| entry.row.is_multiple_of(2));
+        sorted.take(&Vec::from_iter(even.map(superseding)), &mut taken).unwrap();
         let keep = |entry| {
             left.push(entry);
             Ok(())
@@ -193,7 +204,8 @@ mod tests {
         let is_taken =
             |entry: &Entry| entry.row.is_multiple_of(2) || (100..599).contains(&entry.row);
         let (gone, kept): (Vec<_>, Vec<_>) = entries().into_iter().partition(is_taken);
-        assert_eq!(taken, Vec::from_iter(gone.iter().map(|it| (it.hash(), it.row))));
+        let dated = gone.iter().map(|it| (it.row, it.row.next_multiple_of(2)));
+        assert!(taken.iter().map(|it| (it.row, it.version)).eq(dated));
         assert_eq!(left, kept);
     }
 
@@ -201,7 +213,7 @@ mod tests {
     fn a_damaged_block_is_an_error() {
         let mut sorted = written();
         sorted.file.write_all_at(&[1], 20).unwrap();
-        assert!(sorted.take(0, 9, &mut Vec::new()).is_err());
+        assert!(sorted.take(&[superseding(entries()[0])], &mut Vec::new()).is_err());
         assert!(sorted.for_each(|_| Ok(())).is_err());
     }
 }

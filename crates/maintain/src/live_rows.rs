@@ -4,20 +4,19 @@
 //! keys reads nearly all of it. Row ids outlast compaction. So a maintainer reads every key once, keeps
 //! those of its shards, and then follows the log as a subscriber does: a resolve reads only the new rows.
 
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 
 use futures::future::{BoxFuture, try_join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline::{
-    DatedRow, Definition, Operation, Plan, Result, Table, TableView, Target, Version,
-};
+use ledgerline::{Definition, Operation, Plan, Result, Table, TableView, Target, Version};
 use ledgerline_data::memory::cannot_spill;
 use ledgerline_data::{ROW_ID_COLUMN, Reader, compute, key_hashes, parallelism, row_ids};
 use ledgerline_format::{
     Among, Bounds, Change, Commit, Filter, IdSet, Scope, Shards, Unresolved, backlog_weight,
 };
-use ledgerline_keys::RowMap;
+use ledgerline_keys::{RowMap, Superseding, Taken};
 use ledgerline_manifest::fetch;
 use tokio::time::{Instant, timeout_at};
 
@@ -26,13 +25,12 @@ use super::room::{Room, Space};
 
 /// A map that was made for fewer rows is quick for this many.
 const LEAST_ROWS: u64 = 1 << 16;
-const CHUNK_ROWS: usize = 32 << 10;
+const CHUNK_ROWS: usize = 16 << 10;
 const CHUNKS_AT_ONCE: usize = 32;
-/// So many threads take keys out of a map in memory, each with a chunk at least.
-const TAKES_AT_ONCE: usize = 8;
-/// A disk serves many reads at once, so there each has only so many keys.
-const KEYS_PER_DISK_THREAD: usize = 256;
-const DISK_THREADS: usize = 32;
+/// So many threads take keys out of a map, each with so many at least. A disk serves many reads at once.
+const TAKES_AT_ONCE: usize = 32;
+const KEYS_PER_THREAD: usize = 8 << 10;
+const KEYS_PER_DISK_THREAD: usize = 512;
 const SETS_AT_ONCE: usize = 32;
 /// Putting a row in the map takes as long as decoding so many bytes.
 const EFFORT_PER_ROW: u64 = 64;
@@ -54,8 +52,8 @@ pub struct LiveRows {
     first_rows: u64,
     /// Rows that others have killed by id. The log does not give their keys.
     killed: IdSet,
-    /// The rows that have left the map and that no resolve has marked yet, each with its shard.
-    superseded: Vec<(DatedRow, u32)>,
+    /// The rows that have left the map and that no resolve has marked yet.
+    superseded: Vec<Taken>,
     /// The version and the weight of each change that is unresolved in one of its shards.
     unresolved: Vec<(Version, u64)>,
     /// For each shard, the version up to which it has seen it resolved.
@@ -197,7 +195,7 @@ impl LiveRows {
             return Box::pin(async { Ok(None) });
         }
         let scope = *self.own.insert(Scope { shards: self.shards(), through: self.version });
-        let rows = self.superseded.iter().map(|(row, _)| *row).collect();
+        let rows = self.superseded.iter().map(|it| (it.row, it.version)).collect();
         let table = self.reading.table().clone();
         Box::pin(async move { table.mark_superseded(scope, rows, is_dated).await })
     }
@@ -256,8 +254,7 @@ impl LiveRows {
         }
         let resolved = |shard: u32| self.resolved[shard as usize];
         let oldest = kept.iter().map(resolved).min().unwrap_or(Version::MAX);
-        self.superseded
-            .retain(|((_, version), shard)| kept.has(*shard) && *version > resolved(*shard));
+        self.superseded.retain(|it| kept.has(it.shard) && it.version > resolved(it.shard));
         self.unresolved.retain(|(version, _)| *version > oldest);
     }
 
@@ -266,34 +263,39 @@ impl LiveRows {
         let keys = |change: &Unresolved| change.keys.as_slice().len();
         self.unresolved
             .extend(changes.iter().map(|it| (it.version, backlog_weight(keys(it) as u64))));
-        let (count, changes) = (changes.iter().map(keys).sum::<usize>(), Arc::new(changes));
-        let threads = match self.space.in_memory() {
-            Some(_) => count.div_ceil(KEYS_PER_DISK_THREAD).min(DISK_THREADS),
-            None => count.div_ceil(CHUNK_ROWS).min(TAKES_AT_ONCE),
-        };
-        let (shards, effort) = (self.shards(), self.effort());
-        let takes = Among::slices(threads as u64, shards).map(|share| {
-            let (map, changes) = (self.map.clone(), changes.clone());
-            compute(effort.saturating_mul((count / threads) as u64), move || {
+        let (shards, effort) = (Vec::from_iter(self.shards().iter()), self.effort());
+        let count = self.shards().share_of(changes.iter().map(keys).sum::<usize>() as u64) as usize;
+        let least = self.space.in_memory().map_or(KEYS_PER_THREAD, |_| KEYS_PER_DISK_THREAD);
+        let threads = count.div_ceil(least).clamp(1, TAKES_AT_ONCE);
+        let changes = Arc::new(changes);
+        let takes = shards.chunks(shards.len().div_ceil(threads).max(1)).map(|shards| {
+            let (map, changes, shards) = (self.map.clone(), changes.clone(), shards.to_vec());
+            compute(effort.saturating_mul((count / threads + 1) as u64), move || {
                 let mut taken = Vec::new();
-                for Unresolved { version, below, keys, .. } in changes.iter() {
-                    let rows =
-                        map.take(share.select(keys).as_slice(), *below).map_err(cannot_spill)?;
-                    taken.extend(
-                        rows.into_iter().map(|(hash, id)| ((id, *version), Shards::of(hash))),
-                    );
+                for run in shards.chunk_by(|a, b| a + 1 == *b) {
+                    let keys =
+                        changes.iter().flat_map(|it| keys_in(it, run[0]..=run[run.len() - 1]));
+                    taken.append(&mut map.take(keys).map_err(cannot_spill)?);
                 }
                 Ok(taken)
             })
         });
-        for (row, shard) in try_join_all(Vec::from_iter(takes)).await?.into_iter().flatten() {
+        for taken in try_join_all(Vec::from_iter(takes)).await?.into_iter().flatten() {
             self.rows = self.rows.saturating_sub(1);
-            if !self.killed.remove(row.0) {
-                self.superseded.push((row, shard));
+            if !self.killed.remove(taken.row) {
+                self.superseded.push(taken);
             }
         }
         Ok(())
     }
+}
+
+/// A change's keys in a range of shards.
+fn keys_in(change: &Unresolved, shards: RangeInclusive<u32>) -> impl Iterator<Item = Superseding> {
+    let (all, Unresolved { version, below, .. }) = (change.keys.as_slice(), change);
+    let start = all.partition_point(|hash| Shards::of(*hash) < *shards.start());
+    let end = all.partition_point(|hash| Shards::of(*hash) <= *shards.end());
+    all[start..end].iter().map(|&hash| Superseding { hash, below: *below, version: *version })
 }
 
 /// The rows that some commits kill, other than by resolving.
