@@ -15,7 +15,9 @@ use tokio::time::{Instant, sleep};
 
 use super::table::Places;
 
-const LOOK_EVERY: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// Others that come at about the same time have sat down by then.
+const SETTLES_IN: Duration = Duration::from_millis(2500);
 
 /// A maintainer's part in a table's crew. Its seat lapses once this is dropped.
 #[derive(Debug)]
@@ -32,6 +34,8 @@ struct Own {
     claimed: Shards,
     /// Those whose keys it has, which it would rather claim than others.
     loaded: Shards,
+    /// Since when its seat has had all its share, and those same shards.
+    steady_since: Option<Instant>,
 }
 
 impl Crew {
@@ -53,6 +57,12 @@ impl Crew {
         let mut own = self.shards.lock();
         own.loaded = loaded;
         own.claimed
+    }
+
+    /// Whether its shards are likely to stay its own, with no more to come. To take up any number of
+    /// them costs a read of every key.
+    pub fn is_settled(&self) -> bool {
+        self.shards.lock().steady_since.is_some_and(|since| since.elapsed() >= SETTLES_IN)
     }
 }
 
@@ -91,7 +101,11 @@ async fn stay_seated(table: Table, own: Arc<Mutex<Own>>) -> Result<()> {
             {
                 seat = next;
             }
-            own.lock().claimed = seat.shards;
+            let mut own = own.lock();
+            let has_share = seat.shards.len() >= Shards::COUNT / (others.len() as u32 + 1);
+            let since = own.steady_since.filter(|_| own.claimed == seat.shards);
+            own.steady_since = since.or_else(|| has_share.then(Instant::now));
+            own.claimed = seat.shards;
         }
         sleep(objects.env().jitter(LOOK_EVERY)).await;
     }

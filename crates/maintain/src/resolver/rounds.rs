@@ -40,8 +40,6 @@ const STEADY_RESOLVES: usize = 4;
 const KEYS_KEPT: Duration = Duration::from_mins(5);
 /// Another maintainer that has reserved the chore and resolves nothing is given this long.
 const LONGEST_STALL: Duration = Duration::from_mins(2);
-/// The first of a crew gives the others this long to join, before it reads keys that may become theirs.
-const GATHERING: Duration = Duration::from_secs(8);
 /// Shards for whose keys it had no room are resolved by the index for so long.
 const WITHOUT_ROOM: Duration = Duration::from_secs(30);
 
@@ -67,7 +65,8 @@ pub struct Rounds<'a> {
     loading: Option<Task<Option<LiveRows>>>,
     /// The next round's look at the table, if that has begun.
     look: Option<Task<TableView>>,
-    /// When it last found no room for some.
+    /// The shards that it last set out to read, and when it found no room for them.
+    sought: Shards,
     lacked_room: Option<Instant>,
     /// Present while the table is too much for one maintainer.
     crew: Option<Crew>,
@@ -82,7 +81,7 @@ pub struct Rounds<'a> {
 
 impl<'a> Rounds<'a> {
     pub fn new(shared: &'a Shared, table: &'a Table, places: &'a Arc<Places>, lease: u64) -> Self {
-        let (look, lacked_room, crew) = Default::default();
+        let (look, sought, lacked_room, crew) = Default::default();
         let (rows, loading, last, last_heavy, resolved, recent) = Default::default();
         Self {
             shared,
@@ -92,6 +91,7 @@ impl<'a> Rounds<'a> {
             rows,
             loading,
             look,
+            sought,
             lacked_room,
             crew,
             last,
@@ -140,7 +140,8 @@ impl<'a> Rounds<'a> {
         self.shared.promise(is_prompt && (keys > 0 || self.shared.is_prompt.load(Relaxed)));
         if keys > 0 && is_taken {
             self.shared.found(Backlog::Taken);
-            return Ok(Some(SHORTEST_PAUSE));
+            // Whoever has so many keys waiting may soon want help.
+            return Ok(Some(if keys >= HEAVY_BACKLOG { PRESSED_PAUSE } else { SHORTEST_PAUSE }));
         }
         // Prompt resolves keep the backlog short, so there it is what they have taken that counts.
         let (was_heavy, load) =
@@ -225,15 +226,11 @@ impl<'a> Rounds<'a> {
         view.definition().check_writable()?;
         let (began, keys) = (Instant::now(), view.log_view().backlog());
         self.recent.retain(|(at, _)| at.elapsed() < KEYS_KEPT);
-        let Some(age) = self
-            .crew
-            .as_ref()
-            .map(|crew| crew.joined.elapsed())
-            .filter(|age| keys > 0 || *age < KEYS_KEPT || !self.recent.is_empty())
-        else {
+        let is_new = self.crew.as_ref().is_some_and(|crew| crew.joined.elapsed() < KEYS_KEPT);
+        if keys == 0 && !is_new && self.recent.is_empty() {
             self.leave_crew();
             return Ok(Duration::ZERO);
-        };
+        }
         let is_heavy = keys >= HEAVY_BACKLOG || self.was_heavy_within(STAYS_HEAVY);
         self.shared.found(if is_taken {
             Backlog::Taken
@@ -248,14 +245,15 @@ impl<'a> Rounds<'a> {
         let claimed =
             self.crew.as_ref().map_or(Shards::default(), |crew| crew.claimed(self.loaded()));
         let missing = claimed - self.loaded();
-        if self.lacked_room.is_some_and(|at| at.elapsed() < WITHOUT_ROOM) {
+        let has_fewer = missing.len() < self.sought.len();
+        if self.lacked_room.is_some_and(|at| at.elapsed() < WITHOUT_ROOM) && !has_fewer {
             let behind = missing
                 & state.table.shards_behind(state.table.lag.map_or(view.version(), |lag| lag.last));
             if keys > 0 && !behind.is_empty() {
                 let resolved = Box::pin(view.resolve_in(behind)).await?;
                 self.note(resolved, keys, began, true);
             }
-        } else if !missing.is_empty() && (claimed != Shards::ALL || age >= GATHERING) {
+        } else if !missing.is_empty() && self.crew.as_ref().is_some_and(Crew::is_settled) {
             self.begin_to_load(view, missing);
         }
         let Some(rows) = &mut self.rows else { return Ok(LEAST_PAUSE) };
@@ -264,6 +262,9 @@ impl<'a> Rounds<'a> {
     }
 
     fn begin_to_load(&mut self, view: &TableView, shards: Shards) {
+        if self.loading.is_some() {
+            return;
+        }
         let (view, room) = (view.clone(), self.places.room.clone());
         let load = async move {
             let began = Instant::now();
@@ -275,7 +276,7 @@ impl<'a> Rounds<'a> {
             // So that the shards which are being resolved do not wait for these to catch up.
             Box::pin(rows.follow(view.table().version().await?)).await
         };
-        self.loading.get_or_insert_with(|| Task::spawn(load));
+        (self.loading, self.sought, self.lacked_room) = (Some(Task::spawn(load)), shards, None);
     }
 
     /// Adds to its rows those that it has finished reading.
@@ -375,6 +376,9 @@ impl<'a> Rounds<'a> {
     ) -> Result<()> {
         let Some(rows) = self.rows.take() else { return Ok(()) };
         self.rows = unless_expired(Box::pin(step(rows)).await)?;
+        if self.rows.is_none() {
+            tracing::info!(table = self.table.name(), "gave up the keys");
+        }
         Ok(())
     }
 
