@@ -8,6 +8,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use ledgerline_format::Scope;
 use serde::{Deserialize, Serialize};
 
 use crate::meter::{Asked, Requests};
@@ -40,6 +41,8 @@ pub enum Record {
     Struck(Struck),
     /// Versions of the hottest table with their tags, as the log had them before they expired.
     Logged(Vec<(u64, Option<Tag>)>),
+    /// Those of them that resolved only some shards.
+    Sharded(Vec<(u64, Scope)>),
     /// How many rows of its own files a saved statement killed.
     Undone {
         tag: Tag,
@@ -174,7 +177,8 @@ pub struct Seen {
     pub table: usize,
     pub version: u64,
     pub rows: u64,
-    /// In a plan, `rows` still counts those that changes by key took away from this version on.
+    /// In a plan, `rows` still counts those that changes by key took away from this version on,
+    /// unless a resolve of their shard has marked them.
     pub unresolved_from: Option<u64>,
     /// Of the keys by which the plan would leave those rows out.
     pub unresolved_keys: Option<Digest>,
@@ -314,6 +318,7 @@ pub struct Records {
     pub asked: BTreeMap<String, BTreeMap<String, Asked>>,
     pub struck: Vec<Struck>,
     pub logged: BTreeMap<u64, Option<Tag>>,
+    pub sharded: BTreeMap<u64, Scope>,
     /// Each process's requests over time.
     pub spent: BTreeMap<String, Vec<(f64, Requests)>>,
     /// Each node's counts over time.
@@ -370,6 +375,7 @@ impl Records {
             Record::Asked(process, asked) => drop(self.asked.insert(process, asked)),
             Record::Struck(struck) => self.struck.push(struck),
             Record::Logged(commits) => self.logged.extend(commits),
+            Record::Sharded(resolves) => self.sharded.extend(resolves),
             Record::Spent { process, at, requests } => {
                 self.spent.entry(process).or_default().push((at, requests))
             }

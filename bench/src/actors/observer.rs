@@ -12,7 +12,7 @@ use ledgerline_format::layout::{self, Area, SHARDS};
 use ledgerline_format::{Filter, LogId};
 
 use super::Process;
-use crate::check::tags_after;
+use crate::check::log_after;
 use crate::past::TICKS;
 use crate::record::Record;
 use crate::rows::table_name;
@@ -73,8 +73,9 @@ async fn follow_log(process: &Process, table: &Table) {
     let last = AtomicU64::new(process.past.version(0, TICKS));
     let follow = async || {
         let view = table.view(Target::Latest).await?;
-        let commits = tags_after(&view, last.swap(view.version(), Relaxed)).await?;
+        let (commits, sharded) = log_after(&view, last.swap(view.version(), Relaxed)).await?;
         process.recorder.write(&Record::Logged(commits));
+        process.recorder.write(&Record::Sharded(sharded));
         Ok(())
     };
     every(process, 1.0, follow).await;

@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use ledgerline_format::Scope;
+
 use super::lookups::Writes;
 use super::replay::Replayed;
-use super::unresolved::Span;
+use super::unresolved::{ByShard, Span, unmarked};
 use crate::past::{PINNED_TICK, Past, TICKS};
 use crate::record::{Attempt, Outcome, Read, Records, Seen, Sought};
 use crate::rows::{Digest, Lot, Tag, Tally};
@@ -22,6 +24,8 @@ pub struct Found {
     pub replayed: Option<Replayed>,
     /// The keys that each of its plans should have carried.
     pub unresolved: BTreeMap<Span, Digest>,
+    /// Its resolves of only some shards, by their versions.
+    pub sharded: BTreeMap<u64, Scope>,
     /// The writes of the keys that were looked up.
     pub looked_up: Writes,
 }
@@ -52,7 +56,8 @@ struct Model<'a> {
     grams: Vec<i64>,
     looked_up: Writes,
     /// How many rows each version after `base` took away by key.
-    superseded: Vec<u64>,
+    superseded: Vec<ByShard>,
+    sharded: BTreeMap<u64, Scope>,
     unresolved: BTreeMap<Span, Digest>,
     /// By time: each acknowledgement, with the highest version acknowledged so far.
     acknowledged: Vec<(f64, u64)>,
@@ -134,6 +139,7 @@ impl<'a> Audit<'a> {
         let mut rows = self.past.rows(base);
         let mut model = Model { base, rows: vec![rows], ..Model::default() };
         model.unresolved.clone_from(&found.unresolved);
+        model.sharded.clone_from(&found.sharded);
         model.looked_up.clone_from(&found.looked_up);
         let mut blocks = HashMap::new();
         let commits = history(self.past, self.records, table, found);
@@ -281,10 +287,11 @@ impl<'a> Audit<'a> {
                 Some(since) => model.rows.get(since as usize).copied(),
                 None => Some(self.past.rows(version)),
             };
-            let unresolved = unresolved_from.into_iter().flat_map(|first| first..=version);
             let taken =
                 |version: u64| model.superseded.get(version.checked_sub(model.base + 1)? as usize);
-            let due = due.map(|rows| rows + unresolved.filter_map(taken).sum::<u64>());
+            let left =
+                unresolved_from.map(|first| unmarked((first, version), &model.sharded, taken));
+            let due = due.map(|rows| rows + left.unwrap_or(0));
             let since = version.checked_sub(model.base);
             let due_digest = since.and_then(|since| model.digests.get(since as usize)).copied();
             let due_keys = unresolved_from.and_then(|it| model.unresolved.get(&(it, version)));

@@ -11,7 +11,7 @@ use std::pin::pin;
 use anyhow::{Context, Result};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline::{Lake, Operation, TableView, Target};
-use ledgerline_format::{Change, Value};
+use ledgerline_format::{Change, Scope, Value};
 use ledgerline_log::Cut;
 
 pub use self::audit::Verdict;
@@ -34,6 +34,7 @@ pub async fn check(plan: &Plan, records: &Records, skew: f64) -> Result<Verdict>
     if let Some(keys) = Keys::of(&plan.workload) {
         let view = latest(&lake, &cut, 0).await?;
         let mut found = read_log(&view, 0).await?;
+        found.sharded.extend(&records.sharded);
         let commits = writes(&past, records, 0, &found);
         let seen = records.reads.iter().flat_map(|read| read.seen.iter().flatten());
         let numbers = seen.clone().filter_map(|seen| Some(seen.key.as_ref()?.0)).collect();
@@ -64,18 +65,24 @@ async fn latest(lake: &Lake, cut: &Cut, rank: usize) -> Result<TableView> {
 async fn read_log(view: &TableView, base: u64) -> Result<Found> {
     let logs = view.table().lake().logs();
     let expired = logs.settled(&logs.log(view.table().id())).await?.state.fence.oldest;
-    Ok(Found { expired, commits: tags_after(view, base.max(expired)).await?, ..Found::default() })
+    let (commits, sharded) = log_after(view, base.max(expired)).await?;
+    Ok(Found { expired, commits, sharded: sharded.into_iter().collect(), ..Found::default() })
 }
 
-/// Each version after this one and up to the view's, with the tag of its rows.
-pub async fn tags_after(view: &TableView, version: u64) -> Result<Vec<(u64, Option<Tag>)>> {
-    let (mut batches, mut tags) = (pin!(view.log_view().commits_after(version).await?), Vec::new());
+/// Each version with the tag of its rows, and those that resolve only some shards.
+type Logged = (Vec<(u64, Option<Tag>)>, Vec<(u64, Scope)>);
+
+/// Of the versions after this one, up to the view's.
+pub async fn log_after(view: &TableView, version: u64) -> Result<Logged> {
+    let mut batches = pin!(view.log_view().commits_after(version).await?);
+    let (mut tags, mut sharded) = Logged::default();
     while let Some(batch) = batches.try_next().await? {
         for commit in batch {
             tags.push((commit.mark.version, tag_of(view, &commit.change)?));
+            sharded.extend(commit.change.sharded.map(|scope| (commit.mark.version, scope)));
         }
     }
-    Ok(tags)
+    Ok((tags, sharded))
 }
 
 /// The tag that all the rows of a commit have, which the bounds of its files give away.

@@ -8,7 +8,9 @@ use std::ops::Range;
 
 use anyhow::Result;
 use arrow::array::RecordBatch;
+use ledgerline_format::Shards;
 
+use super::unresolved::ByShard;
 use crate::keyed::{self, Keys, Row, Write};
 use crate::rows::{Digest, Lot, Tag, grams};
 
@@ -25,7 +27,7 @@ pub struct Replayed {
     /// What each added to the sum of the column `grams`.
     pub grams: Vec<i64>,
     /// How many rows each commit took away without looking for them.
-    pub superseded: Vec<u64>,
+    pub superseded: Vec<ByShard>,
     /// For each way of being wrong: how many rows are, and the first of them.
     faults: BTreeMap<&'static str, (u64, String)>,
 }
@@ -56,7 +58,7 @@ impl<'a> Replay<'a> {
         let replayed = Replayed {
             steps,
             grams: vec![0; commits.len()],
-            superseded: vec![0; commits.len()],
+            superseded: vec![[0; _]; commits.len()],
             ..Replayed::default()
         };
         Self { keys, commits, slice: 0..0, writers: Vec::new(), replayed }
@@ -79,7 +81,10 @@ impl<'a> Replay<'a> {
                 if let Some(old) = tag_at(&self.commits, *writer) {
                     *step = *step - Digest::of_row(number, old);
                     self.replayed.grams[index] -= grams(number, old);
-                    self.replayed.superseded[index] += u64::from(lot.key_seed.is_some());
+                    if lot.key_seed.is_some() {
+                        self.replayed.superseded[index]
+                            [Shards::of(keyed::hash(number)) as usize] += 1;
+                    }
                 }
                 *writer = ABSENT;
                 if write == Write::Upsert {

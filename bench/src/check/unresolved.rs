@@ -3,12 +3,34 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use itertools::Itertools;
+use ledgerline_format::{Scope, Shards};
 
 use crate::keyed::{self, Keys, Write};
 use crate::rows::{BLOCK, Digest, Lot, Tag};
 
 /// The first unresolved version of a plan, and its own.
 pub type Span = (u64, u64);
+
+/// A count of rows for each shard.
+pub type ByShard = [u32; Shards::COUNT as usize];
+
+/// How many of the rows that a span's changes took away no resolve of their shard had marked by its
+/// end. `taken` gives a version's.
+pub fn unmarked<'a>(
+    (first, last): Span,
+    sharded: &BTreeMap<u64, Scope>,
+    taken: impl Fn(u64) -> Option<&'a ByShard>,
+) -> u64 {
+    let mut through = [0; Shards::COUNT as usize];
+    for (_, scope) in sharded.range(first.min(last)..=last) {
+        scope.shards.iter().for_each(|shard| through[shard as usize] = scope.through);
+    }
+    let left = |version| {
+        let shards = taken(version).into_iter().flatten().zip(through);
+        shards.filter(move |(_, through)| *through < version).map(|(rows, _)| u64::from(*rows))
+    };
+    (first..=last).flat_map(left).sum()
+}
 
 /// For each span, the digest of the keys that its changes by key name. Each key counts once, with
 /// the first row id of the last change that names it. `commits` begin with version 1.
@@ -45,4 +67,17 @@ pub fn digests(
         }
     }
     digests
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_resolve_of_some_shards_marks_only_their_rows_up_to_its_version() {
+        let sharded = [(4, Scope { shards: Shards(0b111), through: 2 })].into();
+        let taken = |version| (version < 4).then_some(&[1; _]);
+        let spans = [(1, 3), (1, 4), (2, 4), (3, 4)];
+        assert_eq!(spans.map(|span| unmarked(span, &sharded, taken)), [192, 186, 125, 64]);
+    }
 }
