@@ -226,6 +226,23 @@ async fn with_no_maintainer_a_few_keys_are_found_by_the_index() {
     assert_eq!(pairs(&view.scan(None, None).unwrap()).await, listed(&all));
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_sets_of_a_resolve_of_fifty_thousand_rows_travel_in_its_segment() {
+    let world = World::new(Profile::default(), 1);
+    let (table, _) = loaded(&world, Duration::from_hours(1)).await;
+    let listed = |step| Vec::from_iter((KEYS..KEYS + 1_000_000).step_by(step).map(|id| (id, 0)));
+    table.append(rows(&listed(1))).await.unwrap();
+    let changed = table.delete_keys(rows(&listed(20))).await.unwrap().version;
+    table.resolve().await.unwrap();
+
+    let view = table.view(Target::Latest).await.unwrap();
+    let commits = view.log_view().commits_after(changed).await.unwrap();
+    let [resolve] = &commits.try_concat().await.unwrap()[..] else { panic!("{view:?}") };
+    let kill = resolve.change.kill.as_ref().and_then(|it| it.get()).unwrap();
+    assert!(kill.len() == 50_000 && kill.serialized_size() > 64 << 10);
+    assert_eq!(resolve.change.set_files().count(), 0);
+}
+
 /// Deletes a key by its hash, among so many others that they take `parts` objects.
 async fn delete_among_many(table: &Table, id: i64, parts: usize) {
     let view = table.view(Target::Latest).await.unwrap();
