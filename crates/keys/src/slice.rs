@@ -33,17 +33,38 @@ pub struct Slice {
     in_memory: u64,
     most_in_memory: u64,
     sorted: Option<Sorted>,
-    /// Until it is [settled](Self::settle), rows that have no room wait here, unsorted, with their checksum.
-    waiting: Option<(File, u32)>,
-    is_settled: bool,
+    /// Present until it is [settled](Self::settle).
+    filling: Option<Filling>,
+}
+
+/// The rows of a first filling, in the order in which they came. To put each in its bucket at once
+/// would miss the cache every time.
+#[derive(Debug, Default)]
+struct Filling {
+    held: Vec<Entry>,
+    /// Those that had no room, with their checksum.
+    spilled: Option<(File, u32)>,
+}
+
+impl Filling {
+    fn spill(&mut self) -> io::Result<()> {
+        let bytes = Vec::from_iter(self.held.drain(..).map(Entry::to_bytes)).into_flattened();
+        let (mut file, checksum) =
+            self.spilled.take().map_or_else(|| tempfile::tempfile().map(|it| (it, 0)), Ok)?;
+        file.write_all(&bytes)?;
+        self.spilled = Some((file, crc32c_append(checksum, &bytes)));
+        Ok(())
+    }
 }
 
 impl Slice {
     /// An empty one, which is quick for up to a few times so many rows.
     pub fn new(shared_bits: u32, rows: u64, most_in_memory: u64) -> Self {
-        let buckets = vec![Vec::new(); (rows.min(most_in_memory) / BUCKET_ENTRIES + 1) as usize];
-        let (in_memory, sorted, waiting, is_settled) = Default::default();
-        Self { shared_bits, buckets, in_memory, most_in_memory, sorted, waiting, is_settled }
+        let held = rows.min(most_in_memory);
+        let buckets = vec![Vec::new(); (held / BUCKET_ENTRIES + 1) as usize];
+        let held = Vec::with_capacity((held + held / 16) as usize);
+        let filling = Some(Filling { held, spilled: None });
+        Self { shared_bits, buckets, in_memory: 0, most_in_memory, sorted: None, filling }
     }
 
     fn place_of(&self, hash: u128) -> usize {
@@ -52,6 +73,11 @@ impl Slice {
 
     /// Adds rows that it does not hold.
     pub fn insert(&mut self, entries: &[Entry]) -> io::Result<()> {
+        if let Some(filling) = &mut self.filling {
+            filling.held.extend_from_slice(entries);
+            let is_full = filling.held.len() as u64 > self.most_in_memory;
+            return if is_full { filling.spill() } else { Ok(()) };
+        }
         for entry in entries {
             let place = self.place_of(entry.hash());
             let bucket = &mut self.buckets[place];
@@ -97,14 +123,27 @@ impl Slice {
 
     /// Ends its first filling, during which nothing is sorted twice.
     pub fn settle(&mut self) -> io::Result<()> {
-        self.is_settled = true;
-        if self.waiting.is_some() { self.rewrite(|_| true).map(drop) } else { Ok(()) }
+        let Filling { mut held, spilled } = self.filling.take().unwrap_or_default();
+        if let Some((mut file, checksum)) = spilled {
+            let mut bytes = Vec::new();
+            file.rewind().and_then(|()| file.read_to_end(&mut bytes))?;
+            (crc32c(&bytes) == checksum).then_some(()).ok_or_else(damaged)?;
+            held.extend(bytes.as_chunks().0.iter().map(Entry::from_bytes));
+            drop(bytes);
+            return self.rewrite(held, |_| true).map(drop);
+        }
+        let mut counts = vec![0; self.buckets.len()];
+        held.iter().for_each(|entry| counts[self.place_of(entry.hash())] += 1);
+        for (bucket, count) in self.buckets.iter_mut().zip(counts).filter(|(_, it)| *it > 0) {
+            bucket.reserve_exact(count + 1);
+        }
+        self.insert(&held)
     }
 
-    /// Keeps only some rows, and says how many those are.
+    /// Keeps only some rows, and says how many those are. It must be settled.
     pub fn retain(&mut self, is_kept: impl Fn(RowId) -> bool) -> io::Result<u64> {
         if self.sorted.is_some() {
-            return self.rewrite(is_kept);
+            return self.rewrite(Vec::new(), is_kept);
         }
         self.buckets.iter_mut().for_each(|bucket| bucket.retain(|entry| is_kept(entry.row)));
         self.in_memory = self.buckets.iter().map(|bucket| bucket.len() as u64).sum();
@@ -113,35 +152,15 @@ impl Slice {
 
     fn make_room(&mut self) -> io::Result<()> {
         let (written, taken) = self.sorted.as_ref().map_or((0, 0), |it| (it.written(), it.taken()));
-        if self.in_memory + taken / TAKEN_PER_ENTRY <= self.most_in_memory
-            && taken <= written / WRITTEN_PER_TAKEN
-        {
-            return Ok(());
-        } else if self.is_settled {
-            return self.rewrite(|_| true).map(drop);
-        }
-        let bytes = Vec::from_iter(self.drain().map(Entry::to_bytes)).into_flattened();
-        let (mut file, checksum) =
-            self.waiting.take().map_or_else(|| tempfile::tempfile().map(|it| (it, 0)), Ok)?;
-        file.write_all(&bytes)?;
-        self.waiting = Some((file, crc32c_append(checksum, &bytes)));
-        Ok(())
+        let has_room = self.in_memory + taken / TAKEN_PER_ENTRY <= self.most_in_memory
+            && taken <= written / WRITTEN_PER_TAKEN;
+        if has_room { Ok(()) } else { self.rewrite(Vec::new(), |_| true).map(drop) }
     }
 
-    fn drain(&mut self) -> impl Iterator<Item = Entry> {
+    /// Puts some of its rows and of these in a new file, and forgets the others. Says how many it has.
+    fn rewrite(&mut self, mut new: Vec<Entry>, is_kept: impl Fn(RowId) -> bool) -> io::Result<u64> {
+        new.extend(self.buckets.iter_mut().flat_map(std::mem::take));
         self.in_memory = 0;
-        self.buckets.iter_mut().flat_map(std::mem::take)
-    }
-
-    /// Puts some of its rows in a new file, and forgets the others. Says how many it has.
-    fn rewrite(&mut self, is_kept: impl Fn(RowId) -> bool) -> io::Result<u64> {
-        let mut new = Vec::from_iter(self.drain());
-        if let Some((mut file, checksum)) = self.waiting.take() {
-            let mut bytes = Vec::new();
-            file.rewind().and_then(|()| file.read_to_end(&mut bytes))?;
-            (crc32c(&bytes) == checksum).then_some(()).ok_or_else(damaged)?;
-            new.extend(bytes.as_chunks().0.iter().map(Entry::from_bytes));
-        }
         new.sort_unstable();
         let (mut new, mut writer) = (new.into_iter().peekable(), Writer::new()?);
         let mut write = |entry: Entry| if is_kept(entry.row) { writer.push(entry) } else { Ok(()) };
