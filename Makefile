@@ -33,7 +33,7 @@ export PROPTEST_RNG_SEED := $(TEST_SEED)
 
 .PHONY: build wheel check-wheel demo bench bench-peers bench-calls bench-queries bench-lineitem bench-spark bench-adopt bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines develop format clean
 .PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
-.PHONY: check-faces check-rows check-trim check-corvid check-newcomers check-crowds check-meddling check-edges check-gateway check-races check-losses check-subscribers check-openings check-vouchers check-backups check-veterans
+.PHONY: check-faces check-rows check-shards check-trim check-corvid check-newcomers check-crowds check-meddling check-edges check-gateway check-races check-losses check-subscribers check-openings check-vouchers check-backups check-veterans
 .PHONY: test-simulated test-real jvm test-jvm small-core compile packages test-units test-docs test-buckets
 
 ## An optimised build in .venv: the Python package and the `ledgerline` command.
@@ -232,6 +232,10 @@ check-rows: build
 	.venv/bin/pip install --quiet --constraint python/requirements-dev.txt pyiceberg duckdb-extensions $(addprefix duckdb-extension-,httpfs avro iceberg)
 	.venv/bin/python -m testing.checks lake --engines 1 --row-changers 6 --changers 2 --maintainers 1 --retention 45 --freeze 10 --seconds 150 \
 		--faults kill_server,freeze_server,stop_server,lost_answers,calls_twice,late_puts,kill_client $(ARGS)
+
+check-shards: build
+	.venv/bin/python -m testing.checks lake --nodes 3 --sharers 2 --changers 2 --copiers 1 --maintainers 3 --thorough 0.3 --retention 90 --freeze 20 --seconds 180 \
+		--faults kill_server,freeze_server,stop_server,kill_relay,freeze_relay,lost_replies,late_puts,kill_node $(ARGS)
 
 check-newcomers: build
 	.venv/bin/python -m testing.checks lake --newcomers 3 --merge-keys 20000 --multi-table 0.2 $(ARGS)

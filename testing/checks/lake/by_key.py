@@ -1,6 +1,8 @@
 """Changes and reads by key, among everyone else's writes."""
 
 import random
+import re
+from pathlib import Path
 
 import numpy as np
 
@@ -8,6 +10,8 @@ from ..record import now
 from .actors import Actor
 from .client import new_tag
 from .tables import ACCOUNTS, BANKS, COUNTERS, HOT, YARDS
+
+SHARDS = 64
 
 
 class Changer(Actor):
@@ -54,3 +58,33 @@ class Changer(Actor):
             how = "version" if facts else "latest"
             self.client.read(name, lambda where: view.get(keys), part, began, how=how, **facts)
             self.client.note("got", table=name)
+
+
+class Sharer(Actor):
+    """Streams so many keys into a large table that maintainers with little memory must share it."""
+
+    pace = 0.5
+    timeouts = (None,)
+    ROWS, KEYS = 300_000, 8000
+    is_filled = is_shared = False
+
+    def turn(self) -> None:
+        name = HOT[self.number % len(HOT)]
+        if not self.is_filled:
+            self.is_filled = self.client.write(name, ["put", ACCOUNTS, self.ROWS, 0]) == "saved"
+            return
+        low, count = ACCOUNTS + random.randrange(self.ROWS), random.randint(1, 2 * self.KEYS)
+        step = [random.choice(["put", "put", "apply"]), low, count, random.randrange(100)]
+        self.client.write(name, step)
+        with self.client.doing("read", table=name):
+            self.client.count(name, self.client.table(name).scan, now(), how="latest")
+        if not self.is_shared and self._has_been_shared():
+            self.is_shared = True
+            self.client.note("shared", table=name)
+
+    def _has_been_shared(self) -> bool:
+        logs = Path(self.options.out).glob("maintainer*.log")
+        said = "".join(log.read_text(errors="replace") for log in logs)
+        return any(
+            int(count) < SHARDS for count in re.findall(r"read the keys.*shards=(\d+)", said)
+        )

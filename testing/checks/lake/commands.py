@@ -107,6 +107,7 @@ def _server(options, cluster, name, verb, skewable=False):
     env["LEDGERLINE_ICEBERG_READ_TOKEN"] = keys["read_only_secret_access_key"]
     command = [options.binary, "--lake", options.lake, verb, "--listen", address]
     command += ["--advertise", url] if verb == "relay" else []
+    command += ["--key-memory", "1MB"] if verb == "maintain" and options.sharers else []
     server = Process(name, command, cluster.folder, env, address, skewable or cluster.meddled)
     cluster.callback(server.kill)
     return server.start(), url

@@ -61,6 +61,7 @@ SIZES = {
     "historians": (0, 0, "readers of the past of tables that they rename, swap and drop"),
     "doubters": (0, 0, "callers who lose the store at each step of each kind of call"),
     "changers": (0, 0, "writers and readers by key, some of whose writes give `since`"),
+    "sharers": (0, 0, "heavy streams of upserts, whose tables the maintainers must share"),
     "directors": (0, 0, "clients that play each of the scenes, in which a request is held up"),
     "rivals": (0, 0, "clients that race inserts of one key; as many race partial upserts"),
     "redoers": (0, 0, "clients that race statements and yielding transactions with streams"),
@@ -144,7 +145,7 @@ def notes(options):
     """The kinds of event without which this site's part of a run shows nothing."""
     counts = {"sought": options.keepers, "reread": options.historians, "outcome": options.doubters}
     counts |= {"got": options.changers, "tidied": options.engines * options.careless}
-    counts |= {"inserts": options.rivals}
+    counts |= {"shared": options.sharers, "inserts": options.rivals}
     return [kind for kind, count in counts.items() if _mine(options, count)]
 
 
@@ -212,6 +213,7 @@ def cast(options, kind):
     counts |= {ordering.Courier: options.couriers, ordering.Surveyor: 2 * options.couriers}
     counts |= {historians.Historian: options.historians, doubters.Doubter: options.doubters}
     counts |= {by_key.Changer: options.changers, overtakers.Transactor: options.transactors}
+    counts |= {by_key.Sharer: options.sharers}
     counts |= dict.fromkeys(scenes.DIRECTORS, options.directors)
     counts |= {rivals.Inserter: options.rivals} | _players(options)
     everyone = [(who, number) for who, count in counts.items() for number in _mine(options, count)]

@@ -28,12 +28,14 @@ VOUCHERS = "--vouchers --staging --relays 3 --rows 5000 --multi-table 0.5"
 VOUCHERS += " --profile s3 --transactors 20 --freeze 5"
 ROWS = "--engines 1 --row-changers 3 --changers 1 --maintainers 1 --freeze 5"
 ROW_FAULTS = "kill_server,freeze_server,lost_answers,calls_twice"
+SHARDS = "--sharers 1 --changers 1 --maintainers 2 --retention 600 --freeze 5"
 RUNS = {
     "store": f"{QUICK} --processes 2 --faults {STORE_FAULTS}",
     "store large": f"{QUICK} --processes 2 --large 0.3 --faults kill_node,kill_all_nodes",
     "lake": f"{QUICK} {SMALL} --changers 2 --faults {LAKE_FAULTS} {ZOMBIES}",
     "faces": f"{QUICK} {SMALL} {FACES} --faults {FACE_FAULTS}",
     "rows": f"{QUICK} {SMALL} {ROWS} --faults {ROW_FAULTS}",
+    "shards": f"{QUICK} {SMALL} {SHARDS} --faults kill_server,freeze_server,lost_replies",
     "newcomers": f"{QUICK} {SMALL} --newcomers 1 --rivals 1 --faults {NEWCOMER_FAULTS}",
     "meddling": f"{QUICK} {SMALL} {MEDDLED} --faults meddling",
     "races": f"{QUICK} {SMALL} {RACES} --faults {RACE_FAULTS}",
