@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline::{Isolation, Lake, Options, Table, TableOptions, Transaction};
+use ledgerline::{Isolation, Lake, Options, Table, TableOptions, TableView, Transaction};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -31,6 +31,7 @@ pub enum Call {
     Close { lake: Handle<Lake> },
     CreateTable { lake: Handle<Lake>, name: String, schema: SchemaAt, options: NewTable },
     ReserveTable { lake: Handle<Lake>, name: String, schema: SchemaAt, options: NewTable },
+    Replacement { view: Handle<TableView>, schema: SchemaAt, options: NewTable },
     Table { lake: Handle<Lake>, name: String },
     Tables { lake: Handle<Lake> },
     RenameTable { lake: Handle<Lake>, from: String, to: String },
@@ -83,6 +84,11 @@ impl Call {
             Self::ReserveTable { lake, name, schema, options } => {
                 let (lake, schema, options) = (lake.get()?, schema.read()?, options.into());
                 let reserve = async move { lake.reserve_table(&name, &schema, &options).await };
+                Ok(values::destination(&caller.wait(reserve)?))
+            }
+            Self::Replacement { view, schema, options } => {
+                let (view, schema) = (view.get()?, schema.read()?);
+                let reserve = async move { view.replacement(&schema, |it| options.over(it)).await };
                 Ok(values::destination(&caller.wait(reserve)?))
             }
             Self::Table { lake, name } => {
@@ -142,6 +148,19 @@ async fn open(uri: String, given: LakeOptions) -> ledgerline::Result<Lake> {
         lake.ready().await?;
     }
     Ok(lake)
+}
+
+impl NewTable {
+    /// Java cannot leave out the isolation, so the usual one stands for that.
+    fn over(self, kept: &mut TableOptions) {
+        (kept.partition_by, kept.key) = (self.partition_by, self.key);
+        kept.retention = self.retention.unwrap_or(kept.retention);
+        kept.grace = self.grace.unwrap_or(kept.grace);
+        if self.isolation != Isolation::default() {
+            kept.isolation = self.isolation;
+        }
+        kept.properties.extend(self.properties);
+    }
 }
 
 impl From<NewTable> for TableOptions {

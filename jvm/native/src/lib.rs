@@ -13,6 +13,7 @@ mod failure;
 mod feed;
 mod handles;
 mod lake;
+mod names;
 mod read;
 mod runtime;
 mod table;
@@ -34,6 +35,7 @@ use crate::runtime::Caller;
 #[serde(rename_all = "snake_case")]
 enum Call {
     Lake(lake::Call),
+    Names(names::Call),
     Table(table::Call),
     Write(write::Call),
     Edits(edits::Call),
@@ -51,6 +53,7 @@ fn run(request: &[u8], caller: &mut Caller<'_>) -> Result<Value> {
     let _for_destructors = runtime::get()?.enter();
     match serde_json::from_slice(request).map_err(invalid)? {
         Call::Lake(call) => call.run(caller),
+        Call::Names(call) => call.run(caller),
         Call::Table(call) => call.run(caller),
         Call::Write(call) => call.run(caller),
         Call::Edits(call) => call.run(caller),

@@ -73,6 +73,10 @@ pub enum Call {
         table: Named,
         writer: String,
     },
+    ResetWriter {
+        table: Named,
+        writer: String,
+    },
     Offsets {
         table: Named,
         writer: String,
@@ -148,6 +152,10 @@ impl Call {
             Self::ClaimWriter { table, writer } => {
                 let table = table.table()?;
                 caller.wait(async move { Ok(json!(table.claim_writer(&writer).await?)) })
+            }
+            Self::ResetWriter { table, writer } => {
+                let table = table.table()?;
+                caller.wait(async move { table.reset_writer(&writer).await.map(values::commit) })
             }
             Self::Offsets { table, writer } => {
                 let table = table.table()?;

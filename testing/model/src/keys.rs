@@ -6,13 +6,14 @@
 //! So must what it makes of the later resolves, in place of those changes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use ledgerline_format::feature::SHARDED_RESOLVES;
+use ledgerline_format::feature::{REPLACE, SHARDED_RESOLVES};
 use ledgerline_format::upgrade::Required;
 use ledgerline_format::{
-    Action, Answer, Attached, Basis, Bounds, ByKey, Change, Commit, DataFile, Features, FileId,
-    Filter, Guard, Hindsight, IdSet, LiveFile, Location, Operation, Refusal, Request, RowId, Scope,
-    Shards, SupersededAt, Time, Version, Write,
+    Action, Answer, Attached, Basis, Bounds, ByKey, Change, Commit, DataFile, Definition, Features,
+    FileId, Filter, Guard, Hindsight, IdSet, LiveFile, Location, Operation, Refusal, Request,
+    RowId, Scope, Shards, SupersededAt, Time, Version, Write,
 };
 
 use crate::ledger::Ledger;
@@ -30,6 +31,8 @@ const OTHER: Key = 1;
 pub struct Keys {
     /// How many commits follow the table's first rows.
     pub commits: u64,
+    /// Whether the table may be replaced (R24).
+    pub replaces: bool,
     pub rules: Rules,
 }
 
@@ -50,6 +53,11 @@ pub enum Job {
         saw: Version,
         has_key: bool,
     },
+    Replace(Version),
+    /// An append or an upsert by the table's first definition, which it may no longer have.
+    Stale {
+        is_upsert: bool,
+    },
     Restore {
         saw: Version,
         to: Version,
@@ -64,6 +72,8 @@ struct Contents {
     /// The version of each unresolved change of [`KEY`], and the id below which it supersedes.
     unresolved: Vec<(Version, RowId)>,
     meant: BTreeSet<Row>,
+    /// Only replaces raise it, and restores across them.
+    revision: u32,
 }
 
 impl Contents {
@@ -127,6 +137,27 @@ impl Draft {
         self
     }
 
+    /// Its rows and keys go by this revision.
+    fn by_revision(mut self, revision: u32) -> Self {
+        self.change.add =
+            self.change.add.iter().map(|it| DataFile { revision, ..it.clone() }).collect();
+        self.change.by_key.iter_mut().for_each(|by_key| by_key.revision = revision);
+        self
+    }
+
+    fn replacing(mut self, seen: &Contents) -> Self {
+        let revision = seen.revision + 1;
+        self.change.definition = Some(Arc::new(Definition {
+            revision,
+            reads_from_revision: revision,
+            reverted_at: revision,
+            replaced_at: revision,
+            reader_features: vec![REPLACE.to_owned()],
+            ..Definition::default()
+        }));
+        self
+    }
+
     fn inserting(mut self, keys: &[Key]) -> Self {
         self.change.add.push(DataFile { rows: keys.len() as u64, ..file() });
         Self { inserted: keys.to_vec(), ..self }
@@ -149,6 +180,17 @@ fn attached(ids: &BTreeSet<RowId>) -> Option<Attached<IdSet>> {
 
 impl Keys {
     fn draft(&self, versions: &[Contents], job: Job) -> Draft {
+        let draft = self.work_out(versions, job);
+        let seen = draft.basis.map_or(versions.last(), |saw| versions.get(saw as usize));
+        let revision = match (job, &draft.change.definition) {
+            (Job::Stale { .. }, _) => 0,
+            (_, Some(next)) => next.revision,
+            (_, None) => seen.map_or(0, |it| it.revision),
+        };
+        draft.by_revision(revision)
+    }
+
+    fn work_out(&self, versions: &[Contents], job: Job) -> Draft {
         let at = |version: Version| &versions[version as usize];
         let of_key = |saw| at(saw).live().filter(|(_, (key, _))| *key == KEY);
         match job {
@@ -161,7 +203,7 @@ impl Keys {
             Job::DeleteKey => Draft::new(Operation::Delete, None).by_key(),
             Job::UpsertSince(saw) => {
                 let taken = of_key(saw).map(|(_, row)| row).collect();
-                let mut draft = self.draft(versions, Job::Upsert);
+                let mut draft = self.work_out(versions, Job::Upsert);
                 let minds_new_rows = self.rules.has(Rule::SinceMindsNewRows);
                 draft.change.guard = Some(Guard { minds_new_rows, ..Guard::new(Filter::ALL) });
                 Draft { basis: Some(saw), taken, ..draft }
@@ -203,6 +245,16 @@ impl Keys {
                     (draft.change.kill, draft.change.superseded_at) = (None, None);
                 }
                 draft
+            }
+            Job::Stale { is_upsert } => {
+                self.work_out(versions, if is_upsert { Job::Upsert } else { Job::Append })
+            }
+            Job::Replace(saw) => {
+                let mut draft = Draft::new(Operation::Overwrite, Some(saw)).replacing(at(saw));
+                draft.change.remove = at(saw).files.keys().collect();
+                (draft.change.retire, draft.change.replaces) =
+                    (attached(&at(saw).dead), Some(Filter::ALL));
+                Draft { taken: at(saw).meant.clone(), ..draft.inserting(&[KEY]) }
             }
             Job::Restore { saw, to } => self.restore((at(saw), saw), (at(to), to)),
         }
@@ -246,7 +298,7 @@ impl Keys {
         draft.change.kill = attached(&(&dead - &now.dead));
         draft.change.retire = attached(&(&now.dead - &dead));
         draft.change.replaces = Some(Filter::ALL);
-        draft
+        if then.revision == now.revision { draft } else { draft.replacing(now) }
     }
 
     /// The version that a commit makes.
@@ -254,6 +306,7 @@ impl Keys {
         let (change, version) = (&commit.change, commit.mark.version);
         let mut next = versions.last().cloned().unwrap_or_default();
         let new = Vec::from_iter(draft.inserted.iter().map(|key| (*key, version)));
+        next.revision = change.definition.as_ref().map_or(next.revision, |it| it.revision);
         next.files.retain(|id, _| !change.remove.contains(*id));
         for live in commit.added() {
             let rows = (live.first_row..).zip(new.iter().copied());
@@ -353,10 +406,14 @@ impl Protocol for Keys {
             return Vec::new();
         }
         let mut jobs = vec![Job::Append, Job::Upsert, Job::DeleteKey];
+        if world.versions.iter().any(|it| it.revision > 0) {
+            jobs.extend([false, true].map(|is_upsert| Job::Stale { is_upsert }));
+        }
         for (saw, seen) in (0..).zip(&world.versions).skip(1) {
             let reading = [Job::UpsertSince, Job::Update, Job::DeleteUnclaimed, Job::Overwrite];
             jobs.extend(reading.map(|job| job(saw)));
             jobs.push(Job::Compact(saw));
+            jobs.extend(self.replaces.then_some(Job::Replace(saw)));
             jobs.extend((!seen.unresolved.is_empty()).then_some(Job::Resolve(saw)));
             let shards = [true, false].map(|has_key| Job::ResolveShards { saw, has_key });
             jobs.extend(shards.into_iter().filter(|_| !seen.unresolved.is_empty()));
@@ -376,9 +433,12 @@ impl Protocol for Keys {
                     let theirs = world.table.commits[*version as usize].change.scope();
                     theirs.is_none_or(|theirs| !(theirs.shards & mine.shards).is_empty())
                 }
-                _ => matches!(job, Job::Restore { .. }),
+                _ => matches!(job, Job::Restore { .. } | Job::Replace(_)),
             };
-            remarks.require(Promise::Progress, draft.basis.is_some() && (may_be || !by_resolve));
+            let is_stale = matches!(job, Job::Stale { .. });
+            let has_missed_one = draft.basis.is_some() && (may_be || !by_resolve);
+            remarks.require(Promise::Progress, is_stale || has_missed_one);
+            remarks.reach_if(is_stale, "a write from before a replace is refused");
             return remarks
                 .reach_if(by_resolve && matches!(job, Job::Resolve(_)), "a resolver loses");
         }
@@ -390,6 +450,15 @@ impl Protocol for Keys {
             remarks.require(Promise::Conflicts, missed.all(may_survive));
         }
         let (before, after) = (&world.versions[before], &world.versions[before + 1]);
+        let era = draft.basis.map_or(before.revision, |saw| world.versions[saw as usize].revision);
+        remarks.require(
+            Promise::Conflicts,
+            era == before.revision && !matches!(job, Job::Stale { .. }),
+        );
+        if matches!(job, Job::Replace(_)) {
+            remarks.require(Promise::Exact, after.meant.len() == 1 && after.unresolved.is_empty());
+            remarks.reach_if(!before.superseded().is_empty(), "a replace takes a superseded row");
+        }
         let saw_all = draft.change.by_key.is_none()
             || draft.basis.is_none()
             || before.meant.iter().all(|row| row.0 != KEY || draft.taken.contains(row));

@@ -4,6 +4,7 @@
 //! [`ledgerline_format::admit`] whatever that rule looks at.
 
 use std::fmt;
+use std::sync::Arc;
 
 use ledgerline_format::{Action, Catalog, Position, Request, State, Time, Write};
 use serde::Serialize;
@@ -202,6 +203,12 @@ rules! {
         /// A change is unresolved until every shard has resolved it.
         ResolvedInAllShards,
     }
+    R24 {
+        /// A replace follows exactly the version that it names.
+        ReplaceFollowsExactly,
+        /// No file or key from before a replace is taken after it.
+        NoRowsFromBeforeReplace,
+    }
     R14 {
         /// A reader takes a head as final only for the times up to which it is closed.
         ReadOnlyClosedTimes,
@@ -320,6 +327,13 @@ impl Rules {
 fn hide_state(rule: Rule, state: &mut State, request: &Request) {
     match (rule, request) {
         (_, Request::Write(Write { action: Action::Swept(_), .. })) => {}
+        (Rule::ReplaceFollowsExactly, Request::Write(Write { basis: Some(basis), .. })) => {
+            state.table.mark.version = basis.version;
+        }
+        (Rule::NoRowsFromBeforeReplace, _) => {
+            let definitions = state.table.definition.iter_mut();
+            definitions.for_each(|it| Arc::make_mut(it).reads_from_revision = 0);
+        }
         (Rule::FenceRefusesFiles | Rule::FenceRefusesRequests, _) => state.fence.stamp = Time(0),
         (Rule::RetainedOrPinned, _) => state.fence.oldest = 0,
         (Rule::PinOnLiveBase, _) => state.fence.checkpoint = 0,

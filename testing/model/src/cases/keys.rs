@@ -14,13 +14,19 @@ pub const CASES: &[Case] = &[
     Case {
         name: "keys/resolvers",
         is_short: true,
-        setup: Setup::Keys { commits: 4 },
+        setup: Setup::Keys { commits: 4, replaces: false },
         branches: BRANCHES,
+    },
+    Case {
+        name: "keys/replaces",
+        is_short: true,
+        setup: Setup::Keys { commits: 4, replaces: true },
+        branches: &["a write from before a replace is refused", "a replace takes a superseded row"],
     },
     Case {
         name: "keys/large",
         is_short: false,
-        setup: Setup::Keys { commits: 6 },
+        setup: Setup::Keys { commits: 6, replaces: false },
         branches: BRANCHES,
     },
 ];

@@ -36,7 +36,7 @@ pub struct Case {
 enum Setup {
     Log(Size),
     Cleanup { first: &'static [Job], racing: &'static [Job] },
-    Keys { commits: u64 },
+    Keys { commits: u64, replaces: bool },
     Merges { rivals: &'static [Work], late: &'static [Work] },
     Order(ledgerline_format::Time, &'static [Script]),
     Past { ticks: i64 },
@@ -79,7 +79,9 @@ impl Case {
             Setup::Merges { rivals, late } => {
                 search(Merges { rivals, late, rules }, self.branches, order)
             }
-            Setup::Keys { commits } => search(Keys { commits, rules }, self.branches, order),
+            Setup::Keys { commits, replaces } => {
+                search(Keys { commits, replaces, rules }, self.branches, order)
+            }
             Setup::Order(lead, writers) => {
                 search(Snapshots { writers, lead, rules }, self.branches, order)
             }

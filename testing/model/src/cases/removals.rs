@@ -95,6 +95,8 @@ impl Rule {
             | Self::ResolvedInAllShards
             | Self::NoHindsightPastRestore
             | Self::RestoreMarksSuperseded => ("keys/resolvers", Exact),
+            Self::ReplaceFollowsExactly => ("keys/replaces", Exact),
+            Self::NoRowsFromBeforeReplace => ("keys/replaces", Conflicts),
             Self::DateAfterObserved
             | Self::CutAtOneTime
             | Self::ReadAgain

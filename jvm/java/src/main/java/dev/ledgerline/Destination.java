@@ -110,7 +110,9 @@ public final class Destination implements Serializable {
     return commit(call.with("sources", sources), lake, shares);
   }
 
-  /** Creates the table that {@link Lake#reserveTable} gave, with these rows as its version 1. */
+  /**
+   * Saves what {@link Lake#reserveTable} or {@link TableView#replacement} gave, with these rows.
+   */
   public Commit create(Lake lake, List<Staged> shares) {
     return commit(call("edits", "create", lake.handle), lake, shares);
   }

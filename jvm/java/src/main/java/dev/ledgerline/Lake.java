@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.types.pojo.Schema;
@@ -88,6 +89,47 @@ public final class Lake implements AutoCloseable {
     call("drop_table").with("name", name).run();
   }
 
+  /** Every namespace, by its levels joined with dots. */
+  public Map<String, Namespace> namespaces() {
+    return Values.map(names("namespaces").run(), Namespace::of);
+  }
+
+  /** Declares a namespace, so that it exists while it is empty. */
+  public void createNamespace(String name, Map<String, String> properties) {
+    names("create_namespace").with("name", name).with("properties", properties).run();
+  }
+
+  /** Sets some of a namespace's properties. A null removes one. */
+  public void configureNamespace(String name, Map<String, String> properties) {
+    names("configure_namespace").with("name", name).with("given", properties).run();
+  }
+
+  /** Drops an empty namespace. Any other fails with {@link AlreadyExistsException}. */
+  public void dropNamespace(String name) {
+    names("drop_namespace").with("name", name).run();
+  }
+
+  /** The view that has this name now. */
+  public SqlView view(String name) {
+    return Interchange.take(names("view").with("name", name), SqlView::of);
+  }
+
+  /** Creates a view. If it may replace one, that keeps its history. Nothing checks the query. */
+  public void saveView(String name, SqlView view, boolean replace) {
+    Call save = names("save_view").with("name", name).with("view", view.given());
+    Interchange.give(save.with("replace", replace), "schema", view.schema());
+  }
+
+  /** Renames a view. Those that select from it go on using the old name. */
+  public void renameView(String from, String to) {
+    names("rename_view").with("from", from).with("to", to).run();
+  }
+
+  /** Drops a view. It can be brought back until its retention is over. */
+  public void dropView(String name) {
+    names("drop_view").with("name", name).run();
+  }
+
   /** Settles an unknown outcome: the commit if it is saved, or nothing if it never will be. */
   public Optional<Commit> resolve(String commitId) {
     return Optional.of(call("resolve").with("id", commitId).run())
@@ -130,6 +172,10 @@ public final class Lake implements AutoCloseable {
     } catch (IllegalStateException | InterruptedCallException expected) {
       // It was closed before, or this thread is in a hurry. Others will finish that work.
     }
+  }
+
+  private Call names(String name) {
+    return new Call("names", name).with("lake", handle);
   }
 
   private Call call(String name) {

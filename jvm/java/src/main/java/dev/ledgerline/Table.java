@@ -168,6 +168,11 @@ public final class Table {
     return WriterState.of(table.call("table", "claim_writer").with("writer", writer).run());
   }
 
+  /** Forgets a writer's last batch and its offsets, so that the table can be replaced. */
+  public Commit resetWriter(String writer) {
+    return Commit.of(table.call("table", "reset_writer").with("writer", writer).run());
+  }
+
   /** A writer's offsets, by source, as {@link TransactionTable#moveOffsets} has left them. */
   public Map<String, Long> offsets(String writer) {
     return Values.map(table.call("table", "offsets").with("writer", writer).run(), Values::count);

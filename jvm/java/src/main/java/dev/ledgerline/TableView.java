@@ -52,6 +52,17 @@ public final class TableView implements AutoCloseable {
     new Call("read", "check_dynamic_overwrite").with("view", handle).run();
   }
 
+  /**
+   * Where to stage the rows that replace this version's, with other columns. {@link
+   * Destination#create} saves them, unless the table has been written to since. It keeps its id,
+   * its history, and any setting that is not given, but not its key or its partitions.
+   */
+  public Destination replacement(Schema schema, TableOptions options) {
+    Call call = new Call("lake", "replacement").with("view", handle);
+    return new Destination(
+        Interchange.give(call.with("options", options.given()), "schema", schema));
+  }
+
   /** Its table with the columns of this version. Makes no request. */
   public Destination destination() {
     return new Destination(new Call("read", "destination").with("view", handle).run());

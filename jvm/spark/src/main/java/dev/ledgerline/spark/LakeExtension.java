@@ -64,6 +64,7 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
     extensions.injectPreCBORule(session -> new KeptOrder());
     extensions.injectPlannerStrategy(session -> new Optimized());
     extensions.injectColumnar(session -> new TracedRows.Inserter());
+    extensions.injectHintResolutionRule(ViewStatements::new);
     extensions.injectHintResolutionRule(OwnOptions::new);
     return BoxedUnit.UNIT;
   }

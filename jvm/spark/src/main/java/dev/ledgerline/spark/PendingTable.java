@@ -3,12 +3,12 @@ package dev.ledgerline.spark;
 import dev.ledgerline.Destination;
 import dev.ledgerline.EditPlan;
 import dev.ledgerline.EditPlan.Operation;
-import dev.ledgerline.InvalidInputException;
 import dev.ledgerline.TableOptions;
 import dev.ledgerline.spark.RowWriter.Share;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.spark.sql.catalyst.util.CharVarcharUtils;
 import org.apache.spark.sql.connector.catalog.Column;
 import org.apache.spark.sql.connector.catalog.StagedTable;
@@ -46,10 +46,14 @@ final class PendingTable implements StagedTable, SupportsWrite {
         address
             .lake()
             .reserveTable(name, SparkTypes.toArrow(table.schema()), Definitions.settings(table));
+    return filling(address, to, table);
+  }
+
+  private static PendingTable filling(Address address, Destination to, TableInfo table) {
     var plan = new EditPlan(Operation.APPEND, null, true, false, null);
     RowWriter.Staging staging = lake -> to.stageEdits(lake, plan);
     return new PendingTable(
-        name,
+        to.name(),
         table.columns(),
         info ->
             new Write() {
@@ -67,15 +71,24 @@ final class PendingTable implements StagedTable, SupportsWrite {
         });
   }
 
-  /** An overwrite, so the table keeps its history. No commit can also give it other columns. */
+  /**
+   * Spark's way to overwrite a table is to replace it, so with the same columns and settings this
+   * is an overwrite: the table keeps its key, and the jobs that follow it go on.
+   */
   static PendingTable replacing(LakeTable old, TableInfo table) {
     StructType columns = CharVarcharUtils.replaceCharVarcharWithStringInSchema(table.schema());
     TableOptions asked = Definitions.settings(table);
+    Supplier<PendingTable> anew =
+        () -> {
+          OwnOptions.requireLoaded("this write to \"" + old + "\"");
+          Destination to = old.loaded.replacement(SparkTypes.toArrow(columns), asked);
+          return filling(old.address, to, table);
+        };
     if (!old.rowType.catalogString().equals(columns.catalogString())
         || !(asked.partitionBy().isEmpty()
             || asked.partitionBy().equals(old.settings.partitionBy()))
         || !old.properties().entrySet().containsAll(Definitions.properties(asked).entrySet())) {
-      throw differs(old);
+      return anew.get();
     }
     return new PendingTable(
         old.name(),
@@ -84,17 +97,13 @@ final class PendingTable implements StagedTable, SupportsWrite {
         () -> {
           // Unlike a query's, columns that are declared say whether they may be null.
           Columns.checkDeclared(table.schema());
-          if (!SparkTypes.toSpark(SparkTypes.toArrow(columns).getFields(), old.settings.key())
+          if (SparkTypes.toSpark(SparkTypes.toArrow(columns).getFields(), old.settings.key())
               .equals(old.rowType)) {
-            throw differs(old);
+            old.truncateTable();
+          } else {
+            anew.get().commitStagedChanges();
           }
-          old.truncateTable();
         });
-  }
-
-  private static InvalidInputException differs(LakeTable old) {
-    return new InvalidInputException(
-        "\"" + old + "\" must be replaced with the same columns and settings: alter or drop it");
   }
 
   @Override

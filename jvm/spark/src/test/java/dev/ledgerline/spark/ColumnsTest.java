@@ -3,6 +3,7 @@ package dev.ledgerline.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.apache.spark.sql.types.StructType;
 import org.junit.jupiter.api.Test;
 
 class ColumnsTest extends WithSpark {
@@ -57,16 +58,21 @@ class ColumnsTest extends WithSpark {
   }
 
   @Test
-  void aTableIsNotReplacedWithOtherNullability() {
+  void aTableIsReplacedWithTheNullabilityThatItDeclares() {
     sql("CREATE TABLE t (id INT NOT NULL, kg INT, s STRUCT<a: INT>)");
     sql("INSERT INTO t VALUES (1, 10, NULL)");
-    refuses("REPLACE TABLE t (id INT NOT NULL, kg INT NOT NULL, s STRUCT<a: INT>)", "same columns");
-    refuses("REPLACE TABLE t (id INT NOT NULL, kg INT, s STRUCT<a: INT NOT NULL>)", "same columns");
-    refuses("REPLACE TABLE t (id INT, kg INT, s STRUCT<a: INT>)", "same columns");
     sql("REPLACE TABLE t AS SELECT * FROM t");
     assertThat(sql("SELECT * FROM t")).containsExactly("1 10 null");
     sql("REPLACE TABLE t (id INT NOT NULL, kg INT, s STRUCT<a: INT>)");
     assertThat(sql("SELECT * FROM t")).isEmpty();
+    for (String columns :
+        List.of(
+            "id INT NOT NULL, kg INT NOT NULL, s STRUCT<a: INT>",
+            "id INT NOT NULL, kg INT, s STRUCT<a: INT NOT NULL>",
+            "id INT, kg INT, s STRUCT<a: INT>")) {
+      sql("REPLACE TABLE t (" + columns + ")");
+      assertThat(spark.table("t").schema()).isEqualTo(StructType.fromDDL(columns));
+    }
   }
 
   @Test

@@ -68,7 +68,7 @@ class SqlTest extends WithSpark {
     assertThat(lake.tables()).isEmpty();
     sql("CREATE OR REPLACE TABLE t AS SELECT id FROM range(3)");
     sql("CREATE OR REPLACE TABLE t AS SELECT id + 10 AS id FROM t");
-    refuses("CREATE OR REPLACE TABLE t AS SELECT 'x' AS id", "same columns");
+    refuses("CREATE OR REPLACE TABLE t AS SELECT string(1 / (id - 11)) AS id FROM t", "BY_ZERO");
     assertThat(sql("SELECT * FROM t")).containsExactly("10", "11", "12");
     spark.range(1).write().mode("overwrite").saveAsTable("t");
     assertThat(sql("SELECT * FROM t")).containsExactly("0");

@@ -1,0 +1,146 @@
+package dev.ledgerline.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ledgerline.Fixtures;
+import dev.ledgerline.SqlView;
+import dev.ledgerline.Table;
+import dev.ledgerline.TableOptions;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Namespaces, a lake's views, and tables that are replaced. */
+class NamesTest extends WithSpark {
+  @Test
+  void aNamespaceIsTheStartOfAName() {
+    table("raw.t", Fixtures.KEYED, 1, 10);
+    refuses("CREATE TABLE marts.u (id INT)", "SCHEMA_NOT_FOUND");
+    sql("CREATE NAMESPACE marts.eu WITH PROPERTIES ('team' = 'a')");
+    sql("CREATE NAMESPACE IF NOT EXISTS raw");
+    sql("ALTER NAMESPACE marts.eu SET PROPERTIES ('by' = 'b')");
+    sql("ALTER NAMESPACE marts.eu UNSET PROPERTIES ('team')");
+    assertThat(lake.namespaces().get("marts.eu").properties()).isEqualTo(Map.of("by", "b"));
+    assertThat(sql("SHOW NAMESPACES")).containsExactly("default", "marts", "raw");
+    assertThat(sql("SHOW NAMESPACES IN marts")).containsExactly("marts.eu");
+
+    sql("CREATE TABLE marts.eu.u AS SELECT * FROM raw.t");
+    sql("ALTER TABLE marts.eu.u RENAME TO v");
+    assertThat(lake.tables()).containsExactly("marts.eu.v", "raw.t");
+    assertThat(sql("SHOW TABLES IN marts.eu")).containsExactly("marts.eu v false");
+    assertThat(sql("SHOW TABLES")).isEmpty();
+    for (String name : List.of("raw.t", "`raw.t`", "raw.t VERSION AS OF 1", "lake.marts.eu.v")) {
+      assertThat(sql("SELECT * FROM " + name)).containsExactly("1 10");
+    }
+    assertThat(sql("SELECT id FROM raw.t.changes WITH (startingVersion = 1)")).containsExactly("1");
+    refuses("SELECT * FROM `marts.eu`.v", "TABLE_OR_VIEW_NOT_FOUND");
+    refuses("ALTER TABLE raw.t RENAME TO nowhere.t", "no namespace named");
+    refuses("DROP NAMESPACE marts.eu", "SCHEMA_NOT_EMPTY");
+    refuses("DROP NAMESPACE marts.eu CASCADE", "drop each table");
+    sql("ALTER TABLE marts.eu.v RENAME TO lake.raw.changes");
+    assertThat(sql("SELECT * FROM raw.changes")).containsExactly("1 10");
+    sql("DROP NAMESPACE marts.eu");
+    assertThat(lake.namespaces()).containsOnlyKeys("default", "raw");
+  }
+
+  @Test
+  void aViewKeepsItsNamespaceAndItsColumns() {
+    Table table = table("raw.t", TableOptions.DEFAULT, 1, 10, 2, 20);
+    sql("USE raw");
+    sql("CREATE VIEW default.v (n, weight) COMMENT 'big' AS SELECT * FROM t WHERE kg > 10");
+    sql("USE default");
+    table("t", TableOptions.DEFAULT, 9, 90);
+    sql("CREATE VIEW w AS WITH t AS (SELECT n FROM v) SELECT n + 1 AS n FROM t");
+    sql("CREATE VIEW IF NOT EXISTS w AS SELECT 0 AS n");
+    write(table::append, 3, 30);
+    sql("ALTER TABLE raw.t ADD COLUMN note STRING");
+    spark.range(1).createOrReplaceTempView("t");
+    assertThat(sql("SELECT weight FROM v")).containsExactly("20", "30");
+    assertThat(sql("WITH v AS (SELECT 7 AS n) SELECT * FROM w")).containsExactly("3", "4");
+    assertThat(sql("SHOW VIEWS")).containsExactly("default v false", "default w false");
+    assertThat(sql("SHOW VIEWS IN lake.default LIKE 'w*'")).containsExactly("default w false");
+    assertThat(sql("DESCRIBE v")).containsExactly("n bigint null", "weight bigint null");
+    assertThat(lake.view("v").texts()).isEqualTo(Map.of("spark", "SELECT * FROM t WHERE kg > 10"));
+
+    refuses("CREATE VIEW x AS SELECT * FROM t", "INVALID_TEMP_OBJ_REFERENCE");
+    refuses("CREATE OR REPLACE VIEW v AS SELECT * FROM w", "RECURSIVE_VIEW");
+    refuses("CREATE VIEW v AS SELECT 1 AS n", "AlreadyExists");
+    sql("CREATE OR REPLACE VIEW v AS SELECT 1 / (id - 1) AS n FROM raw.t");
+    refuses("SELECT * FROM v", "DIVIDE_BY_ZERO");
+    sql("ALTER VIEW v RENAME TO raw.v");
+    refuses("SELECT * FROM w", "TABLE_OR_VIEW_NOT_FOUND");
+    sql("DROP VIEW t");
+    sql("DROP VIEW raw.v");
+    sql("DROP VIEW IF EXISTS raw.v");
+    assertThat(lake.namespaces().get("raw").views()).isEmpty();
+    assertThat(sql("TABLE t")).containsExactly("9 90");
+  }
+
+  @Test
+  void aViewIsNeverTakenForATable() {
+    Table table = table("t", Fixtures.KEYED, 1, 10);
+    sql("CREATE VIEW v AS SELECT * FROM t");
+    for (String statement :
+        List.of(
+            "INSERT INTO v VALUES (2, 20)",
+            "DELETE FROM v",
+            "UPDATE v SET kg = 0",
+            "MERGE INTO v USING t ON v.id = t.id WHEN MATCHED THEN DELETE",
+            "TRUNCATE TABLE v",
+            "DROP TABLE v",
+            "DROP TABLE IF EXISTS v",
+            "ALTER TABLE v ADD COLUMN n INT",
+            "ALTER TABLE v RENAME TO w",
+            "CREATE TABLE v (id INT)",
+            "CREATE OR REPLACE TABLE v AS SELECT 1 AS id",
+            "CREATE OR REPLACE VIEW t AS SELECT 1 AS id",
+            "DROP VIEW IF EXISTS t",
+            "SELECT * FROM v VERSION AS OF 0",
+            "SELECT * FROM v.changes",
+            "SELECT * FROM v WITH (versionAsOf = 0)")) {
+      refuses(statement, "");
+    }
+    for (String mode : List.of("append", "overwrite", "error")) {
+      assertThatThrownBy(() -> spark.table("t").write().mode(mode).saveAsTable("v"), mode);
+    }
+    assertThatThrownBy(() -> spark.table("t").writeTo("v").append());
+    assertThatThrownBy(() -> spark.readStream().table("v").writeStream().format("noop").start());
+    assertThat(table.version()).isOne();
+    assertThat(sql("TABLE v")).containsExactly("1 10");
+    assertThat(sql("SHOW TABLES IN spark_catalog.default")).isEmpty();
+
+    var texts = Map.of("trino", "SELECT * FROM t");
+    lake.saveView(
+        "v", new SqlView(Fixtures.PAIRS, texts, null, List.of("default"), Map.of()), true);
+    refuses("TABLE v", "is written for trino");
+    sql("DROP VIEW v");
+  }
+
+  @Test
+  void aReplaceWithOtherColumnsKeepsTheHistoryAndLosesNoRow() {
+    Table table = table("t", Fixtures.KEYED, 1, 10, 2, 20);
+    String replace =
+        "CREATE OR REPLACE TABLE t PARTITIONED BY (kg) AS SELECT string(meanwhile(kg)) AS kg FROM t";
+    meanwhile(() -> write(table::upsert, 3, 30));
+    refuses(replace, "ConflictException");
+    sql("INSERT INTO t WITH (writer = 'job', sequence = '1') VALUES (4, 40)");
+    refuses(replace, "reset the writers");
+    table.resetWriter("job");
+
+    var cached = spark.table("t").localCheckpoint();
+    write(table::upsert, 5, 50);
+    assertThatThrownBy(() -> cached.select("kg").writeTo("t").replace())
+        .hasStackTraceContaining("uses a copy of version");
+    long before = table.version();
+    var late = spark.range(1).selectExpr("meanwhile(id) AS id", "id AS kg");
+    meanwhile(() -> sql(replace));
+    assertThatThrownBy(() -> late.writeTo("t").append()).hasStackTraceContaining("Conflict");
+
+    assertThat(sql("TABLE t")).containsExactly("10", "20", "30", "40", "50");
+    assertThat(table.version()).isEqualTo(before + 1);
+    assertThat(table.latest().settings().key()).isEmpty();
+    assertThat(table.latest().settings().partitionBy()).containsExactly("kg");
+    assertThat(sql("SELECT max(id) FROM t VERSION AS OF " + before)).containsExactly("5");
+  }
+}
