@@ -1,5 +1,6 @@
 //! Replacing a table in one commit, which keeps its id and its history (R24).
 
+use std::pin::Pin;
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
@@ -86,7 +87,7 @@ impl Table {
     /// lost, and no refusal would ever tell it of the new one.
     pub(crate) async fn minding_the_key(
         &self,
-        stage: impl Future<Output = Result<()>>,
+        stage: Pin<Box<impl Future<Output = Result<()>>>>,
     ) -> Result<()> {
         let last_seen = || self.lake.logs().log(self.id).last_definition();
         if last_seen().is_some_and(|it| it.key.is_empty()) {

@@ -191,7 +191,7 @@ impl Table {
     async fn change_by_key(&self, how: Keyed<'_>, rows: Rows) -> Result<Commit> {
         let change = |rows| async move {
             let mut draft = Draft::alone(self);
-            self.minding_the_key(draft.change_by_key(how, rows, self.since)).await?;
+            self.minding_the_key(Box::pin(draft.change_by_key(how, rows, self.since))).await?;
             draft::commit_one(draft).await
         };
         self.or_repeat(rows.write(change).await).await
