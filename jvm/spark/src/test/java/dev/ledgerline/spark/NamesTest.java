@@ -133,14 +133,16 @@ class NamesTest extends WithSpark {
     assertThatThrownBy(() -> cached.select("kg").writeTo("t").replace())
         .hasStackTraceContaining("uses a copy of version");
     long before = table.version();
-    var late = spark.range(1).selectExpr("meanwhile(id) AS id", "id AS kg");
-    meanwhile(() -> sql(replace));
-    assertThatThrownBy(() -> late.writeTo("t").append()).hasStackTraceContaining("Conflict");
-
+    sql(replace);
     assertThat(sql("TABLE t")).containsExactly("10", "20", "30", "40", "50");
     assertThat(table.version()).isEqualTo(before + 1);
     assertThat(table.latest().settings().key()).isEmpty();
     assertThat(table.latest().settings().partitionBy()).containsExactly("kg");
     assertThat(sql("SELECT max(id) FROM t VERSION AS OF " + before)).containsExactly("5");
+
+    var same = table.latest().replacement(table.latest().schema(), TableOptions.DEFAULT);
+    meanwhile(() -> same.create(lake, List.of()));
+    refuses("INSERT INTO t SELECT string(meanwhile(id)) FROM range(1)", "ConflictException");
+    assertThat(sql("TABLE t")).isEmpty();
   }
 }
