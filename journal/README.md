@@ -53,6 +53,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [subscribers.md](subscribers.md): a call that the relay holds, and a place that is saved with a stage's output.
 - [stopping-at-columns.md](stopping-at-columns.md): four ways to tell a subscriber of a dropped column by rows, and the error that replaced them.
 - [thin-clients.md](thin-clients.md): new writers and readers that ask a relay, how each side knows the other, and a look in one round.
+- [crowds-of-readers.md](crowds-of-readers.md): how a hot table's readers and subscribers are spread over the relays and the store, and why a slow relay no longer sends a crowd to the lake log.
 - [hot-plans.md](hot-plans.md): why a plan of a busy table took 17 ms of its reader's processor, and takes 3.
 - [relayed-reads.md](relayed-reads.md): what a read costs the reader, the relay and the store; old versions, names and verdicts through relays.
 - [opening.md](opening.md): five steps that cut the requests it takes to open a table.

@@ -163,7 +163,9 @@ impl Log {
             return Ok(head);
         }
         let calls = self.refresh_calls.load(Ordering::SeqCst);
-        let is_polling = skims[0].is_some_and(|at| asked < at + POLLING);
+        let is_heavy =
+            self.id == LogId::Lake && self.last_seen().is_some_and(|it| it.has_heavy_roots());
+        let is_polling = skims[0].is_some_and(|at| asked < at + POLLING) && !is_heavy;
         let need = if is_polling && need == Need::Summary { Need::Whole } else { need };
         let whole = self.cached().map(|head| (head, self.staleness()));
         let abridged = self.summarised.lock().clone().filter(|_| need == Need::Summary);

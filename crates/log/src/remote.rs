@@ -28,6 +28,9 @@ pub trait Remote: PieceSource {
     /// Whether there is one to ask, if that is known yet.
     fn is_present(&self) -> Option<bool>;
 
+    /// From now on it leaves a read to the bucket, where it would fail or wait for want of room.
+    fn never_wait(&self);
+
     /// The table that had this name a while ago, which is good only as a guess.
     fn guess<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Option<TableId>>;
 
@@ -72,6 +75,11 @@ impl Logs {
     pub fn read_through(&self, remote: Arc<dyn Remote>) {
         self.manifests().read_through(remote.clone());
         let _ = self.0.remote.set(remote);
+    }
+
+    /// From now on it reads the bucket when a relay has no room. Reads grow dearer while upkeep waits.
+    pub fn read_for_upkeep(&self) {
+        self.remote().inspect(|remote| remote.never_wait());
     }
 
     pub(crate) fn remote(&self) -> Option<&dyn Remote> {

@@ -13,7 +13,7 @@ use ledgerline_format::{
 use ledgerline_manifest::Commits;
 use serde::{Deserialize, Serialize};
 
-use crate::{Base, Floors, Head, Log};
+use crate::{Base, Floors, Head, Limit, Log, Target};
 
 /// A batch ends before each multiple of this version.
 const BATCH: Version = 256;
@@ -21,11 +21,15 @@ const BATCH: Version = 256;
 const MOST_COMMITS: usize = 65_536;
 const MOST_MORE_FILES: usize = 16_384;
 const MOST_BYTES: usize = 4 << 20;
+/// So many names fit in a call.
+const MOST_NAMED: usize = 64;
 
 /// A head as a relay tells of it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     outline: Content,
+    /// What its newest checkpoint covers.
+    covered: Option<Mark>,
     floors: u64,
     last_floor: Option<Floor>,
     /// The base and then the batches, or none for a reader who needs no commit or file.
@@ -64,6 +68,33 @@ impl Report {
     /// About how long it is.
     pub fn bytes(&self) -> usize {
         self.sections.iter().map(|(_, it)| it.0.len()).sum::<usize>() + self.outline.0.len()
+    }
+
+    /// The sections that the next report may leave out.
+    pub fn sections(&self) -> Vec<Section> {
+        self.sections.iter().map(|(name, _)| *name).take(MOST_NAMED).collect()
+    }
+
+    /// The same report, for one who holds these sections. It is of use only once it is filled again.
+    pub fn without(mut self, held: &[Section]) -> Self {
+        let held = self.sections.iter_mut().filter(|(name, _)| held.contains(name));
+        held.for_each(|(_, content)| content.0.clear());
+        self
+    }
+
+    /// Takes the sections that were [left out](Self::without) from an earlier report, if it has them.
+    pub fn filled_from(mut self, earlier: Option<&Self>) -> Option<Self> {
+        for (name, content) in self.sections.iter_mut().filter(|(_, it)| it.0.is_empty()) {
+            *content = earlier?.section(*name)?;
+        }
+        Some(self)
+    }
+
+    /// With its sections only if `target` may need them.
+    pub fn for_target(&self, target: Option<Target>) -> Self {
+        let is_recent = |target| self.covered.is_none_or(|mark| Limit::from(target).includes(mark));
+        let sections = if target.is_some_and(is_recent) { self.sections.clone() } else { vec![] };
+        Self { outline: self.outline.clone(), sections, ..*self }
     }
 
     fn section(&self, name: Section) -> Option<Content> {
@@ -107,6 +138,7 @@ impl Log {
         outline.state.queue = sketch(&state).collect();
         let report = sections.map(|sections| Report {
             outline: Content(codec::encode(&outline)),
+            covered: state.checkpoints.newest().map(|newest| newest.mark),
             floors: head.floors.count,
             last_floor: head.floors.last,
             sections,

@@ -192,6 +192,7 @@ impl Maintainer {
     /// Fails only if it cannot use the lake to begin with. Later errors are logged and retried.
     pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<MaintainReport> {
         index::make_room(&self.0.lake);
+        self.0.lake.logs().read_for_upkeep();
         let mut reporter = self.reporter();
         let mut watch = Watch::new(self.clone(), reporter.id());
         let watching = async {

@@ -173,6 +173,22 @@ impl Relays {
         (Some(owner) != self.me.as_ref()).then(|| owner.clone())
     }
 
+    /// Of the relays that do not have `log`, the one that would have `key`.
+    pub(super) async fn other_than_owner(
+        self: &Arc<Self>,
+        log: LogId,
+        key: LogId,
+    ) -> Option<Member> {
+        let owner = self.owner(log).await?;
+        let known = self.known.lock();
+        known.usable().filter(|it| **it != owner).max_by_key(|member| member.score(key)).cloned()
+    }
+
+    /// Whether this relay knows of another that answers.
+    pub(super) fn has_peer(&self) -> bool {
+        self.known.lock().usable().any(|member| Some(member) != self.me.as_ref())
+    }
+
     /// Whether this process is the relay that has this log.
     pub(super) fn is_owner(&self, log: LogId) -> bool {
         let known = self.known.lock();

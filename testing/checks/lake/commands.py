@@ -105,6 +105,8 @@ def _server(options, cluster, name, verb, skewable=False):
     env = tables.Place(options.lake, cluster.endpoints(name), keys, vouches=vouches).variables()
     env["LEDGERLINE_ICEBERG_TOKEN"] = keys["secret_access_key"]
     env["LEDGERLINE_ICEBERG_READ_TOKEN"] = keys["read_only_secret_access_key"]
+    if verb == "relay" and not skewable:  # so half of them send their readers on to the others
+        env["LEDGERLINE_TABLE_READ_RATE"] = "1"
     command = [options.binary, "--lake", options.lake, verb, "--listen", address]
     command += ["--advertise", url] if verb == "relay" else []
     command += ["--key-memory", "1MB"] if verb == "maintain" and options.sharers else []

@@ -11,6 +11,7 @@ mod ledger;
 mod log;
 mod merges;
 mod order;
+mod passing;
 mod past;
 mod receipts;
 mod requests;

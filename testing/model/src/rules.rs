@@ -269,6 +269,12 @@ rules! {
         /// A verdict names a place in each table, so that no reader needs another segment.
         VerdictNamesPlaces,
     }
+    P5 {
+        /// A reader shares only a call to the table's relay that has yet to be sent.
+        ShareUnsentCalls,
+        /// A section of a report is named by its last commit, and not only by its versions.
+        SectionNamesItsCommit,
+    }
     P3 {
         /// A late write checks each stretch that it missed.
         CheckEveryStretch,

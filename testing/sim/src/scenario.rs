@@ -10,7 +10,7 @@ use ledgerline_bucket::Bucket;
 use ledgerline_commit::Writer;
 use ledgerline_format::{Error, Result, layout};
 use ledgerline_log::Target;
-use ledgerline_relay::{Router, Via};
+use ledgerline_relay::{Relay, Router, Via};
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{sleep, timeout};
 
@@ -200,6 +200,17 @@ impl Drop for Meter {
     }
 }
 
+/// Counts what a relay has passed on, however it ends.
+struct Passed(Arc<World>, Arc<Relay>);
+
+impl Drop for Passed {
+    fn drop(&mut self) {
+        let [heads, commits] = self.1.passed_on();
+        self.0.add("relay: passed on a head", heads);
+        self.0.add("relay: passed on commits", commits);
+    }
+}
+
 /// Restarts a client until one lives to see the calm, and does its work there.
 async fn keep(world: Arc<World>, role: Role, job: Job) {
     loop {
@@ -258,6 +269,7 @@ async fn keep_relay(world: Arc<World>, address: u64, is_shared: bool) {
         let process = Process::start(&world, Role::Relay(address));
         let relay = process.open_relay(address);
         let _meter = Meter(world.clone(), relay.writer().clone(), relay.router().clone());
+        let _passed = Passed(world.clone(), relay.clone());
         tokio::select! {
             biased;
             () = process.crashed.cancelled() => {}

@@ -92,7 +92,8 @@ fn so_too_with_open_parts_beside_the_other_kinds_of_work() {
 #[test]
 fn so_too_with_crowds_that_read_through_relays() {
     let branches = "relay: answered a reader late\nread: a copy of the lake\n\
-        read: a cut through a relay\nrelay: its head was trimmed\nloss: a relay's reader was refused";
+        read: a cut through a relay\nrelay: its head was trimmed\nloss: a relay's reader was refused\n\
+        relay: passed on a head";
     check(FIRST_CROWD_SEED..FIRST_CROWD_SEED + CROWD_SEEDS, branches);
 }
 

@@ -25,6 +25,8 @@ use crate::{Changes, Error, Operation, Result, Shape, Table, TableView, Target, 
 const MOST_BYTES: u64 = 32 << 20;
 /// Nor do more of them than this take rows away by their ids, since each may take any number.
 const MOST_REWRITES: usize = 16;
+/// After commits that add this much, the next are fetched while the caller reads those.
+const READ_AHEAD_FROM_BYTES: u64 = 1 << 20;
 
 /// Where a subscription begins, and what it gives.
 #[derive(Clone, Debug, Default)]
@@ -41,7 +43,7 @@ pub struct SubscribeOptions {
     pub old_rows: bool,
 }
 
-/// Every change of a table once and in order. It reads nothing ahead, so a slow one holds little.
+/// Every change of a table once and in order. It reads at most one batch ahead, so a slow one holds little.
 #[derive(Debug)]
 pub struct Subscription {
     table: Table,
@@ -222,21 +224,29 @@ impl Subscription {
         Err(Error::NotFound(format!("the table {:?} was dropped", self.table.name())))
     }
 
-    async fn fetch(&mut self) -> Result<()> {
-        let task = self.fetching.get_or_insert_with(|| {
+    /// Begins to fetch the next commits, unless it has.
+    fn fetching(&mut self) -> &mut Task<(Follower, Result<Vec<Commit>>)> {
+        self.fetching.get_or_insert_with(|| {
             let anew = || self.table.lake.logs().follow(self.table.id, self.passed.0);
             let mut follower = self.follower.take().unwrap_or_else(anew);
             Task::spawn(async move {
                 let commits = follower.next().await;
                 Ok((follower, commits))
             })
-        });
-        let fetched = task.await;
+        })
+    }
+
+    async fn fetch(&mut self) -> Result<()> {
+        let fetched = self.fetching().await;
         self.fetching = None;
         let (follower, commits) = fetched?;
         // One that has failed may be past commits that it never gave.
         self.waiting.extend(commits?);
         self.follower = Some(follower);
+        if self.waiting.iter().map(new_bytes).fold(0, u64::saturating_add) >= READ_AHEAD_FROM_BYTES
+        {
+            self.fetching();
+        }
         Ok(())
     }
 

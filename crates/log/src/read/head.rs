@@ -123,6 +123,12 @@ impl Head {
         (1 + (self.state.catalog.entries() / LIGHT_CATALOG) as u64).min(HEAVIEST_ROOT)
     }
 
+    /// Whether its checkpoints lie so far apart that its roots must be heavy. An abridged head tells too.
+    pub(crate) fn has_heavy_roots(&self) -> bool {
+        let last = Vec::from_iter(self.state.checkpoints.iter().rev().take(2));
+        matches!(last[..], [newest, earlier] if newest.position.saturating_sub(earlier.position) > WIDEST)
+    }
+
     /// A checkpoint is worth going on from only if it lies past this position.
     fn short_cuts_from(&self) -> Position {
         self.state.position + WORTH_A_ROOT * self.root_weight()

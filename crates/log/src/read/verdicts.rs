@@ -17,6 +17,8 @@ use crate::{Log, Logs, Need};
 
 /// How many positions of a busy lake log pass while a transaction is undecided, with some to spare.
 const YOUNG: u64 = 10;
+/// So many are read, if the other way is a root with every name of a large lake.
+const SLOW: u64 = 256;
 
 /// Which of the verdicts that have been given a caller must learn.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -111,13 +113,27 @@ impl Logs {
         wanted: Wanted,
     ) -> Result<(Vec<Verdict>, Option<Arc<Head>>)> {
         let lake = self.lake();
-        match young_verdicts(&lake, parts, wanted).await {
-            Ok(Some(verdicts)) => Ok((verdicts, None)),
-            Ok(None) | Err(Error::Corrupt { .. }) => {
-                self.verdicts(log, parts, &*lake.head(Need::Summary).await?).await
-            }
-            Err(error) => Err(error),
+        let young = async |width| match young_verdicts(&lake, parts, wanted, width).await {
+            Err(Error::Corrupt { .. }) => Ok(None),
+            found => found,
+        };
+        if let Some(verdicts) = young(YOUNG).await? {
+            return Ok((verdicts, None));
         }
+        let head = lake.head(Need::Summary).await?;
+        let is_forgotten =
+            |it: &Undecided| head.state.catalog.answer(*it) == Some(Answer::Forgotten);
+        let since = parts.iter().map(|part| part.since).min().unwrap_or(0);
+        let width = head.state.position.saturating_sub(since).saturating_add(YOUNG * 2);
+        if head.is_abridged
+            && head.has_heavy_roots()
+            && parts.iter().any(is_forgotten)
+            && width <= SLOW
+            && let Some(verdicts) = young(width).await?
+        {
+            return Ok((verdicts, None));
+        }
+        self.verdicts(log, parts, &head).await
     }
 
     /// A copy of `head` that has noted what `lake` decided.
@@ -291,6 +307,7 @@ async fn young_verdicts(
     lake: &Log,
     parts: &[Undecided],
     wanted: Wanted,
+    width: u64,
 ) -> Result<Option<Vec<Verdict>>> {
     let Some(since) = parts.iter().map(|part| part.since).min() else {
         return Ok(Some(Vec::new()));
@@ -298,7 +315,7 @@ async fn young_verdicts(
     // The segment at `since` holds no verdict of theirs, but says where to look for the floor.
     let first = since.max(1);
     let (Probed { segments, ended }, bookmark) =
-        futures::try_join!(lake.probe(first, YOUNG), lake.bookmark())?;
+        futures::try_join!(lake.probe(first, width), lake.bookmark())?;
     if !segments.is_sorted_by(|parent, child| child.parent == parent.id) {
         return Ok(None);
     }

@@ -31,6 +31,8 @@ const QUEUE: &str = "ledgerline-queue-ms";
 /// several rounds more, so it is off. Turn it on if a policy for single tables depends on where in the
 /// network a caller is, which a voucher cannot show. See journal/relay-rights.md.
 const NO_VOUCHERS: &str = "LEDGERLINE_NO_VOUCHERS";
+/// The bytes a second of one table that a relay sends to its readers, before it sends them on to others.
+const TABLE_READ_RATE: &str = "LEDGERLINE_TABLE_READ_RATE";
 /// How long a stopping relay spends on leaving the roster, and later on its last checkpoints.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -64,6 +66,11 @@ pub async fn serve(
     let relay = Relay::new(logs, Options { read_keys, ..Options::default() }, Http::new(), me);
     if is_switched_on(NO_VOUCHERS) {
         relay.rights.vouchers.turn_off();
+    }
+    if let Ok(rate) = std::env::var(TABLE_READ_RATE) {
+        let invalid =
+            |_| Error::InvalidInput(format!("{TABLE_READ_RATE} must be a number of bytes"));
+        relay.send_readers_on_from(rate.parse().map_err(invalid)?);
     }
     let (metrics, mut registry) = Metrics::new(&relay);
     let service = Service::new(relay, identity, metrics);

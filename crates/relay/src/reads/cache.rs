@@ -50,7 +50,11 @@ pub(super) struct Kept<K: Hash + Eq, V> {
 
 impl Cache {
     pub fn new() -> Self {
-        Self { kept: Mutex::new(Kept::new(MOST_BYTES)), making: Sharing::new(1) }
+        Self::within(MOST_BYTES)
+    }
+
+    pub fn within(most_bytes: usize) -> Self {
+        Self { kept: Mutex::new(Kept::new(most_bytes)), making: Sharing::new(1) }
     }
 
     pub fn has(&self, key: &Key) -> bool {

@@ -1,22 +1,25 @@
 //! The caller's end of a read. Whatever a relay cannot do, the caller does in the bucket.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use ledgerline_bucket::{Access, Objects};
+use ledgerline_bucket::{Access, Hedging, Objects};
 use ledgerline_commit::Delivery;
 use ledgerline_format::{
-    self as format, Checkpoint, Commit, Error, FileName, LogId, Mark, Result, TableId,
+    self as format, Checkpoint, Commit, Error, FileName, Hint, LogId, Mark, Result, TableId, codec,
+    layout,
 };
 use ledgerline_log::{Description, Limit, Lookup, PieceSource, Remote, Report, Target};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::enclose::Encloser;
 use super::feeds::LONGEST_HOLD;
-use super::{Found, LARGEST_RANGE, MOST_FRAMES, Query, Read};
+use super::{Found, LARGEST_RANGE, MOST_FRAMES, Query, Read, Turn};
 use crate::admission::Priority;
 use crate::pings::stay_awake;
 use crate::rights::Door;
@@ -32,8 +35,11 @@ const FIRST_PING_AFTER: Duration = Duration::from_millis(100);
 const FIRST_PING_TIMEOUT: Duration = Duration::from_millis(250);
 /// How often a process that reads, and has no relay to ask, looks for one.
 const SEARCH_EVERY: Duration = Duration::from_secs(15);
+const LONGEST_SENT_ON: Duration = Duration::from_mins(5);
 const BEHIND_PAUSE: Duration = Duration::from_secs(2);
 const BUSY_PAUSE: Duration = Duration::from_millis(100);
+/// A lake whose root is longer than this has some 5,000 names and recent verdicts, or more.
+const LARGE_ROOT_BYTES: u64 = 128 << 10;
 
 /// Reads through relays.
 #[derive(Debug)]
@@ -42,6 +48,7 @@ pub(crate) struct Reader {
     objects: Objects,
     relays: Arc<Relays>,
     state: Mutex<State>,
+    encloser: OnceLock<Encloser>,
 }
 
 #[derive(Debug, Default)]
@@ -52,11 +59,48 @@ struct State {
     reaches: Option<bool>,
     /// Stands for a log, whose relay is the one that this process asks for names and files.
     home: Option<TableId>,
+    /// The tables whose relays have sent it on to others, and until when.
+    sent_on: BTreeMap<TableId, Instant>,
+    /// Whether it reads the bucket when a relay has no room.
+    never_waits: bool,
+}
+
+/// Why a relay gave no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Miss {
+    /// It lives, and has no room until then.
+    Full(Instant),
+    /// It lives, and was too slow or could not reach the bucket.
+    Slow,
+    /// There is none, or it cannot serve this call. The bucket will say why.
+    Unfit,
+}
+
+type Asked = std::result::Result<Found, Miss>;
+
+fn overloaded(until: Instant) -> Error {
+    Error::Unavailable(format!(
+        "the table's relay has too many reads; try again in {:.1} s",
+        (until - Instant::now()).as_secs_f64()
+    ))
 }
 
 impl Reader {
     pub fn new(objects: Objects, relays: Arc<Relays>) -> Arc<Self> {
-        Arc::new_cyclic(|me| Self { me: me.clone(), objects, relays, state: Mutex::default() })
+        let (state, encloser) = Default::default();
+        Arc::new_cyclic(|me| Self { me: me.clone(), objects, relays, state, encloser })
+    }
+
+    /// One for a relay, which its peers know to be within reach.
+    pub fn of_relay(objects: Objects, relays: Arc<Relays>) -> Arc<Self> {
+        let reader = Self::new(objects, relays);
+        reader.state.lock().reaches = Some(true);
+        reader
+    }
+
+    /// Asks a table's relay, which is not to send this caller on.
+    pub(super) async fn ask_owner(&self, table: TableId, query: Query) -> Option<Found> {
+        Box::pin(self.ask_in_turn(table, &query, &mut Turn::Only)).await.ok()
     }
 
     /// Reads the roster in the background, and pings a relay if none has answered.
@@ -89,21 +133,94 @@ impl Reader {
             self.search();
             return Ok(None);
         }
-        match self.ask(log, query).await {
-            None => self.await_fallback(log).await.map(|()| None),
-            found => Ok(found),
+        let (mut turn, never_waits) = (self.first_turn(log), self.state.lock().never_waits);
+        if never_waits && self.explained(Miss::Unfit, log, &query, turn).await != Miss::Unfit {
+            return Ok(None);
         }
+        let mut miss = match self.ask_as(log, &query, &mut turn).await {
+            Ok(found) => return Ok(Some(found)),
+            Err(miss) => self.explained(miss, log, &query, turn).await,
+        };
+        // Any relay has the names at hand, but another would have to open a table whose own is full.
+        let is_of_lake = query.subject() == LogId::Lake;
+        if miss == Miss::Slow || is_of_lake && miss != Miss::Unfit {
+            let mut next = if turn == Turn::Other { Turn::Only } else { Turn::Other };
+            if self.relays.other_than_owner(log.into(), log.into()).await.is_some() {
+                miss = match self.ask_as(log, &query, &mut next).await {
+                    Ok(found) => return Ok(Some(found)),
+                    Err(miss) => self.explained(miss, log, &query, next).await,
+                };
+            }
+        }
+        match miss {
+            _ if never_waits => {}
+            // It would cost the store many times as much.
+            Miss::Full(until) => return Err(overloaded(until)),
+            Miss::Slow if is_of_lake => self.spare_large_lake().await?,
+            Miss::Slow | Miss::Unfit => {}
+        }
+        while self.relays.serve_readers() == Some(false) && !self.relays.may_fall_back(log.into()) {
+            self.objects.pause(BUSY_PAUSE).await;
+        }
+        Ok(None)
+    }
+
+    /// Whatever a relay that is overloaded has missed, it was for want of room.
+    async fn explained(&self, miss: Miss, log: TableId, query: &Query, turn: Turn) -> Miss {
+        if self.is_present() != Some(true) {
+            return if self.is_present().is_none() { miss } else { Miss::Unfit };
+        }
+        let Some(relay) = self.relay_for(log, query, turn).await else { return Miss::Unfit };
+        let contact = self.relays.contact(&relay);
+        let queued = contact.has_queue().then(|| Instant::now() + BEHIND_PAUSE);
+        contact.full_until(Priority::Read).or(queued).map_or(miss, Miss::Full)
+    }
+
+    /// Fails if the lake log's root is long. Callers who all left slow relays for it would fill the
+    /// store's links and their own processors, and so keep those relays slow.
+    async fn spare_large_lake(&self) -> Result<()> {
+        let get =
+            async |key: String, range| self.objects.get(&key, Some(range), Hedging::Normal).await;
+        let hint = get(layout::hint(LogId::Lake), 0..Hint::BYTES as u64).await?;
+        let Some(hint) = hint.and_then(|it| codec::decode::<Hint>(&it.bytes).ok()) else {
+            return Ok(());
+        };
+        let root = layout::file(LogId::Lake, layout::Area::Checkpoints, hint.checkpoint.root);
+        match get(root, LARGE_ROOT_BYTES..LARGE_ROOT_BYTES + 1).await? {
+            Some(past) if !past.bytes.is_empty() => Err(Error::Unavailable(
+                "the relays are too slow to look up names; try again".to_owned(),
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    fn first_turn(&self, table: TableId) -> Turn {
+        let sent_on = self.state.lock().sent_on.get(&table).copied();
+        if sent_on > Some(Instant::now()) { Turn::Other } else { Turn::First }
+    }
+
+    /// Readers of one stretch of a table's past meet at one relay, which then replays it once.
+    async fn relay_for(&self, log: TableId, query: &Query, turn: Turn) -> Option<Member> {
+        let key = match query {
+            _ if turn != Turn::Other => return self.relays.owner(log.into()).await,
+            Query::Past { later, .. } => TableId(log.0 ^ later.number),
+            _ => self.home(),
+        };
+        self.relays.other_than_owner(log.into(), key.into()).await
     }
 
     /// The same for a writer. It waits out a relay's queue, since in the bucket it would add more load.
     async fn ask_for_writer(&self, log: TableId, query: Query) -> Result<Option<Found>> {
         for _ in 0..2 {
-            let (began, found) = (Instant::now(), self.ask(log, query.clone()).await);
+            let (began, found) = (Instant::now(), self.ask(log, &query).await);
             if found.is_some() || began.elapsed() < self.objects.policy().patience / 2 {
                 return Ok(found);
             }
             let owner = self.relays.owner(log.into()).await;
             if !owner.is_some_and(|relay| self.relays.contact(&relay).has_queue()) {
+                if query.subject() == LogId::Lake && self.is_present() == Some(true) {
+                    self.spare_large_lake().await?;
+                }
                 return Ok(None);
             }
         }
@@ -111,98 +228,99 @@ impl Reader {
     }
 
     /// Asks for what never changes. Any relay can serve that, and a hot table's own has enough to do.
-    async fn ask_home(&self, query: Query) -> Option<Found> {
+    async fn ask_home(&self, table: TableId, query: Query) -> Option<Found> {
         (self.is_present() == Some(true)).then_some(())?;
-        let relay = self.relays.owner(self.home().into()).await?;
+        let mut turn = self.first_turn(table);
+        let log = if turn == Turn::Other { table } else { self.home() };
+        let relay = self.relay_for(log, &query, turn).await?;
         self.relays.contact(&relay).full_until(Priority::Read).is_none().then_some(())?;
-        self.ask(self.home(), query).await
+        self.ask_as(log, &query, &mut turn).await.ok()
     }
 
-    /// Asks the relay of `log`, and then the next, until one answers or the bucket is the better way.
-    async fn ask(&self, log: TableId, query: Query) -> Option<Found> {
+    async fn ask(&self, log: TableId, query: &Query) -> Option<Found> {
+        self.ask_as(log, query, &mut Turn::First).await.ok()
+    }
+
+    /// Asks the relay of `log` or another, and then the next, until one answers or lives and does not.
+    async fn ask_as(&self, log: TableId, query: &Query, turn: &mut Turn) -> Asked {
         let (patience, slow) = (self.objects.policy().patience, self.objects.usual_read() * 16);
         if self.is_present().is_none() {
             self.search();
             // On a task of its own, or a caller that gave up would have the next begin again.
             let relays = self.relays.clone();
             let roster = tokio::spawn(async move { relays.owner(log.into()).await });
-            timeout(ROSTER_PATIENCE.max(slow).min(patience / 4), roster).await.ok()?.ok()?;
+            let roster = timeout(ROSTER_PATIENCE.max(slow).min(patience / 4), roster).await;
+            roster.map(drop).map_err(|_| Miss::Unfit)?;
         }
         if self.is_present() != Some(true) {
             self.search();
-            return None;
+            return Err(Miss::Unfit);
         }
         // A writer that left a relay which is only slow would come back to it with its commit.
         let most = if query.is_for_writer() { patience } else { READ_PATIENCE };
-        timeout(most.min(patience / 2), Box::pin(self.ask_in_turn(log, query))).await.ok()?
+        let asked = timeout(most.min(patience / 2), Box::pin(self.ask_in_turn(log, query, turn)));
+        asked.await.unwrap_or(Err(Miss::Slow))
     }
 
-    async fn ask_in_turn(&self, log: TableId, query: Query) -> Option<Found> {
+    async fn ask_in_turn(&self, log: TableId, query: &Query, turn: &mut Turn) -> Asked {
         let (mut is_roster_new, mut door) = (false, Door::Bookmark);
         loop {
-            let relay = self.relays.owner(log.into()).await?;
-            let voucher = self.relays.sign(&relay, query.subject(), door).await?;
-            if let Query::Description(table) = query {
+            let relay = match self.relay_for(log, query, *turn).await {
+                Some(relay) => relay,
+                None if *turn == Turn::Other => {
+                    *turn = Turn::Only;
+                    continue;
+                }
+                None => return Err(Miss::Unfit),
+            };
+            let voucher =
+                self.relays.sign(&relay, query.subject(), door).await.ok_or(Miss::Unfit)?;
+            if let Query::Description(table) = *query {
                 self.relays.note_opening(table.into(), &relay);
             }
             let (sent, nonces) = (Instant::now(), self.relays.nonces());
-            let call = Call::Read(Read { query: query.clone(), nonces, voucher });
+            let call = Call::Read(Read { query: query.clone(), nonces, voucher, turn: *turn });
             let delivery = Delivery::default();
             let reply = tokio::select! {
                 biased;
                 reply = self.relays.call(&relay, &call, &delivery) => reply,
-                () = self.find_cut_off(&relay) => return None,
-                never = self.doubt(&relay, &query) => match never {},
+                () = self.find_cut_off(log, &relay) => return Err(Miss::Unfit),
+                never = self.doubt(&relay, query) => match never {},
             };
             if reply.is_some() {
                 self.state.lock().reaches = Some(true);
             }
             match reply {
-                Some(Reply::Found(found)) => return Some(found),
+                Some(Reply::Found(Found::Crowd(span))) if *turn == Turn::First => {
+                    let (sent_on, now) = (&mut self.state.lock().sent_on, Instant::now());
+                    sent_on.retain(|_, until| now < *until);
+                    sent_on.insert(log, now + span.min(LONGEST_SENT_ON));
+                    *turn = Turn::Other;
+                }
+                Some(Reply::Found(found)) => return Ok(found),
                 Some(Reply::NoDoor) if door == Door::Bookmark => door = Door::FirstSegment,
                 Some(Reply::Foreign) => {
                     self.relays.claims.stop_signing();
-                    return None;
+                    return Err(Miss::Unfit);
                 }
                 Some(Reply::Stranger) if is_roster_new => {
                     self.relays.claims.stop_signing_to(Access::Read);
-                    return None;
+                    return Err(Miss::Unfit);
                 }
                 Some(Reply::Stranger) => {
-                    self.relays.renew_nonces(sent).await.then_some(())?;
+                    self.relays.renew_nonces(sent).await.then_some(()).ok_or(Miss::Unfit)?;
                     is_roster_new = true;
                 }
                 Some(Reply::Busy) if query.is_for_writer() => self.objects.pause(BUSY_PAUSE).await,
-                Some(_) => return None,
+                Some(Reply::Busy) => return Err(Miss::Slow),
+                Some(_) => return Err(Miss::Unfit),
                 None => tokio::task::yield_now().await,
             }
         }
     }
 
-    /// Waits until a read that no relay has answered may go to the bucket. It may not while its relay
-    /// is overloaded, since it would cost the store many times as much there.
-    async fn await_fallback(&self, table: TableId) -> Result<()> {
-        if self.is_present() == Some(true)
-            && let Some(relay) = self.relays.owner(table.into()).await
-        {
-            let contact = self.relays.contact(&relay);
-            let queued = contact.has_queue().then(|| Instant::now() + BEHIND_PAUSE);
-            if let Some(until) = contact.full_until(Priority::Read).or(queued) {
-                return Err(Error::Unavailable(format!(
-                    "the table's relay has too many reads; try again in {:.1} s",
-                    (until - Instant::now()).as_secs_f64()
-                )));
-            }
-        }
-        while self.relays.serve_readers() == Some(false) && !self.relays.may_fall_back(table.into())
-        {
-            self.objects.pause(BUSY_PAUSE).await;
-        }
-        Ok(())
-    }
-
-    /// Ends if no relay has ever answered this process, and this one does not answer a ping.
-    async fn find_cut_off(&self, relay: &Member) {
+    /// Ends if no relay has ever answered this process, and neither this one nor another answers a ping.
+    async fn find_cut_off(&self, log: TableId, relay: &Member) {
         let is_unsure = || self.state.lock().reaches != Some(true);
         if is_unsure() {
             stay_awake(FIRST_PING_AFTER).await;
@@ -213,9 +331,20 @@ impl Reader {
                     self.objects.pause(BEHIND_PAUSE).await;
                 }
             };
+            // One that is slow must not pass for a firewall before them all.
+            let other_answers = async {
+                stay_awake(within / 2).await;
+                match self.relays.other_than_owner(log.into(), self.home().into()).await {
+                    Some(other) if self.relays.ask_health(&other).await.is_some() => {
+                        self.state.lock().reaches = Some(true);
+                    }
+                    _ => std::future::pending().await,
+                }
+            };
             let is_silent = tokio::select! {
                 biased;
                 () = self.relays.ping_and_listen(relay) => false,
+                () = other_answers => false,
                 () = overdue => true,
             };
             if is_silent && is_unsure() {
@@ -236,6 +365,7 @@ impl Reader {
             sleep(FIRST_PING_AFTER).await;
         }
         if query.hold().is_none()
+            && !self.relays.is_one()
             && !self.relays.would_be_told_of(relay)
             && self.relays.listed().len() > 1
             && self.relays.contact(relay).is_in_doubt_since(sent)
@@ -253,6 +383,10 @@ impl Remote for Reader {
         }
     }
 
+    fn never_wait(&self) {
+        self.state.lock().never_waits = true;
+    }
+
     fn is_present(&self) -> Option<bool> {
         let reaches = self.state.lock().reaches != Some(false);
         let can_ask = reaches && self.relays.claims.may_sign(Access::Read);
@@ -261,7 +395,7 @@ impl Remote for Reader {
 
     fn guess<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Option<TableId>> {
         Box::pin(async move {
-            let Found::Table(table) = self.ask(self.home(), Query::Name(name.to_owned())).await?
+            let Found::Table(table) = self.ask(self.home(), &Query::Name(name.to_owned())).await?
             else {
                 return None;
             };
@@ -282,7 +416,7 @@ impl Remote for Reader {
         target: Option<Target>,
     ) -> BoxFuture<'_, Result<Option<Report>>> {
         Box::pin(async move {
-            let found = self.read(table, Query::Head { table, target }).await?;
+            let found = self.read(table, Query::Head { table, target, held: Vec::new() }).await?;
             Ok(if let Some(Found::Head(report)) = found { Some(report) } else { None })
         })
     }
@@ -312,6 +446,10 @@ impl Remote for Reader {
                 false => Query::Commits { table, after, hold },
             };
             match self.read(table, query).await {
+                Ok(Some(Found::Commits(Some(commits)))) if !only_resolves => {
+                    let new = || Encloser::of_subscriber(self.objects.clone());
+                    Some(self.encloser.get_or_init(new).with_packed(table, commits).await)
+                }
                 Ok(Some(Found::Commits(commits))) => commits,
                 Ok(_) => None,
                 // Its relay is overloaded, and a subscriber can wait.
@@ -338,7 +476,7 @@ impl Remote for Reader {
 impl PieceSource for Reader {
     fn get(&self, table: TableId, name: FileName) -> BoxFuture<'_, Option<Bytes>> {
         Box::pin(async move {
-            let found = self.ask_home(Query::File { table, name }).await?;
+            let found = self.ask_home(table, Query::File { table, name }).await?;
             if let Found::File(bytes) = found { Some(bytes.0) } else { None }
         })
     }
@@ -353,7 +491,7 @@ impl PieceSource for Reader {
             let length = offsets.last()?.checked_sub(*offsets.first()?)?;
             (length <= LARGEST_RANGE && offsets.len() <= MOST_FRAMES).then_some(())?;
             let Found::Frames(frames) =
-                self.ask_home(Query::Frames { table, name, offsets }).await?
+                self.ask_home(table, Query::Frames { table, name, offsets }).await?
             else {
                 return None;
             };

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::{
     Change, Commit, Content, DataFile, Error, Hindsight, Location, Mark, TableId, Within, codec,
 };
-use ledgerline_log::Carried;
+use ledgerline_log::{Carried, Head};
 use tokio::time::timeout;
 
 use super::Found;
@@ -26,6 +26,12 @@ const REPLY_BYTES: u64 = 4 << 20;
 const ENTRY_BYTES: u64 = 512;
 /// A reply then goes without the files that have yet to come.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// A table that gains more small files than this in a second would fill a link with a few copies.
+/// They then lie in packs, which subscribers fetch from the store with few requests.
+const TORRENT_BYTES: u64 = 16 << 20;
+/// A subscriber fetches so much of those for one reply, and keeps so much for the transactions in them.
+const FETCHED_BYTES: u64 = 32 << 20;
+const SUBSCRIBERS_CACHE_BYTES: usize = 48 << 20;
 
 #[derive(Clone, Debug)]
 pub(super) struct Encloser {
@@ -39,6 +45,27 @@ impl Encloser {
         Self { objects, cache: Cache::new().into() }
     }
 
+    pub fn of_subscriber(objects: Objects) -> Self {
+        Self { objects, cache: Cache::within(SUBSCRIBERS_CACHE_BYTES).into() }
+    }
+
+    /// The first of some commits that a relay has sent, with the files that it has left in packs.
+    pub async fn with_packed(&self, table: TableId, mut commits: Vec<Commit>) -> Vec<Commit> {
+        let is_packed = |file: &DataFile| file.place().is_some_and(|place| place.pack.is_some());
+        let mut bytes = 0;
+        let fits = |commit: &&Commit| {
+            let before = bytes;
+            bytes +=
+                commit.change.add.iter().filter(|it| is_packed(it)).map(|it| it.bytes).sum::<u64>();
+            before < FETCHED_BYTES
+        };
+        commits.truncate(commits.iter().take_while(fits).count());
+        if bytes > 0 {
+            self.enclose_all(table, &mut commits, is_packed, &Carried::default()).await;
+        }
+        commits
+    }
+
     /// A reply with as many of these commits as it takes. None if the first alone is too long.
     ///
     /// Subscribers that keep up all ask for the same commits, so it is encoded once for them all.
@@ -48,11 +75,29 @@ impl Encloser {
         commits: impl Iterator<Item = &'a Commit>,
         carried: &Arc<Carried>,
     ) -> Option<Bytes> {
-        let taken = fitting(commits)?;
-        let key = taken
-            .last()
-            .map(|last| Key::Commits(table, last.request, last.mark.version, taken.len()));
-        let reply = self.clone().encode(table, taken, carried.clone());
+        let taken = fitting(commits, |commit| enclosable_bytes(&commit.change))?;
+        let key = key_of(table, &taken);
+        self.once(key, self.clone().encode(table, taken, carried.clone())).await
+    }
+
+    /// The same, with only the files that the commits enclose already.
+    pub fn reply_as_given<'a, I: Iterator<Item = &'a Commit>>(
+        &self,
+        table: TableId,
+        commits: I,
+    ) -> BoxFuture<'_, Option<Bytes>> {
+        let taken = fitting(commits, enclosed_bytes);
+        Box::pin(async move {
+            let taken = taken?;
+            self.once(key_of(table, &taken), async move { reply_of(taken) }).await
+        })
+    }
+
+    async fn once(
+        &self,
+        key: Option<Key>,
+        reply: impl Future<Output = Bytes> + Send + 'static,
+    ) -> Option<Bytes> {
         let Some(key) = key else { return Some(reply.await) };
         self.cache.get(key, reply.map(Ok)).await.ok()
     }
@@ -78,24 +123,32 @@ impl Encloser {
         }
         let key =
             taken.last().map(|it| Key::Resolves(table, it.request, it.mark.version, taken.len()));
-        let reply = async move { reply_of(taken) };
-        let Some(key) = key else { return Some(reply.await) };
-        self.cache.get(key, reply.map(Ok)).await.ok()
+        self.once(key, async move { reply_of(taken) }).await
     }
 
     async fn encode(self, table: TableId, mut taken: Vec<Commit>, carried: Arc<Carried>) -> Bytes {
+        self.enclose_all(table, &mut taken, |_| true, &carried).await;
+        reply_of(taken)
+    }
+
+    async fn enclose_all(
+        &self,
+        table: TableId,
+        taken: &mut [Commit],
+        is_wanted: fn(&DataFile) -> bool,
+        carried: &Carried,
+    ) {
         let enclosing = taken.iter_mut().filter(|commit| enclosable_bytes(&commit.change) > 0);
         let mut by_object = BTreeMap::<String, Vec<&mut DataFile>>::new();
         for file in enclosing.flat_map(|commit| Arc::make_mut(&mut commit.change).add.iter_mut()) {
             let key =
                 file.place().map(|place| place.key(table)).or_else(|| file.location.key(table));
-            if let Some(key) = key.filter(|_| is_small(file)) {
+            if let Some(key) = key.filter(|_| is_small(file) && is_wanted(file)) {
                 by_object.entry(key).or_default().push(file);
             }
         }
-        let enclosed = by_object.into_iter().map(|(key, files)| self.enclose(key, files, &carried));
+        let enclosed = by_object.into_iter().map(|(key, files)| self.enclose(key, files, carried));
         let _ = timeout(PATIENCE, join_all(Vec::from_iter(enclosed))).await;
-        reply_of(taken)
     }
 
     /// Whoever gets a file that this fails to enclose reads it from the bucket, and meets any error.
@@ -122,7 +175,31 @@ fn reply_of(commits: Vec<Commit>) -> Bytes {
     codec::encode(&Reply::Found(Found::Commits(Some(commits))))
 }
 
-fn fitting<'a>(commits: impl Iterator<Item = &'a Commit>) -> Option<Vec<Commit>> {
+fn key_of(table: TableId, commits: &[Commit]) -> Option<Key> {
+    commits.last().map(|last| Key::Commits(table, last.request, last.mark.version, commits.len()))
+}
+
+/// Whether a table gains its small files too fast for a relay to send them.
+pub(super) fn is_torrent(head: &Head) -> bool {
+    let since = head.state.table.mark.time - Duration::from_secs(1);
+    let recent = head.tail.commits().iter().rev().take_while(|commit| commit.mark.time > since);
+    let new = recent.filter(|commit| !commit.change.operation.keeps_rows());
+    new.map(|commit| enclosable_bytes(&commit.change)).sum::<u64>() > TORRENT_BYTES
+}
+
+fn enclosed_bytes(commit: &Commit) -> u64 {
+    commit.change.add.iter().filter_map(DataFile::enclosed).map(|it| it.len() as u64).sum()
+}
+
+/// About what a commit takes as it is.
+pub(super) fn sent_bytes(commit: &Commit) -> u64 {
+    (commit.change.listed() as u64 + 1) * ENTRY_BYTES + enclosed_bytes(commit)
+}
+
+fn fitting<'a>(
+    commits: impl Iterator<Item = &'a Commit>,
+    file_bytes: fn(&Commit) -> u64,
+) -> Option<Vec<Commit>> {
     let (mut taken, mut bytes) = (Vec::new(), 0);
     for mut commit in commits.cloned() {
         let operation = commit.change.operation;
@@ -139,7 +216,7 @@ fn fitting<'a>(commits: impl Iterator<Item = &'a Commit>) -> Option<Vec<Commit>>
         if described > REPLY_BYTES || bytes > REPLY_BYTES {
             return Some(taken).filter(|taken| !taken.is_empty());
         }
-        bytes += described + enclosable_bytes(&commit.change);
+        bytes += described + file_bytes(&commit);
         taken.push(commit);
     }
     Some(taken)

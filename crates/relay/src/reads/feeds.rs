@@ -16,14 +16,14 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
 use super::Reads;
-use super::enclose::Encloser;
+use super::enclose::{Encloser, is_torrent};
 use super::looks::Caller;
 
 /// The longest that a call is held. Its caller learns no sooner that a relay has frozen.
 pub(super) const LONGEST_HOLD: Duration = Duration::from_secs(1);
 const HELD_AT_ONCE: usize = 16_384;
 /// A feed ends once nobody has asked for this long.
-const LINGER: Duration = Duration::from_secs(5);
+pub(super) const LINGER: Duration = Duration::from_secs(5);
 /// A feed that has had no head for this long cannot say that there is no news.
 const STALE: Duration = Duration::from_secs(3);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(500);
@@ -32,7 +32,7 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(500);
 pub(super) struct Feeds {
     pub places: Semaphore,
     feeds: Mutex<BTreeMap<TableId, Feed>>,
-    encloser: Encloser,
+    pub encloser: Encloser,
 }
 
 #[derive(Clone, Debug)]
@@ -85,6 +85,9 @@ impl Reads {
         };
         if only_resolves {
             return Ok(self.feeds.encloser.reply_with_resolves(table, after, commits.iter()).await);
+        }
+        if is_torrent(&head) {
+            return Ok(self.feeds.encloser.reply_as_given(table, commits.iter()).await);
         }
         Ok(self.feeds.encloser.reply_with(table, commits.iter(), &carried).await)
     }

@@ -8,18 +8,20 @@
 
 mod cache;
 mod client;
+mod crowds;
 mod enclose;
 mod feeds;
 mod files;
 mod heads;
 mod looks;
+mod passing;
 mod server;
 mod verdicts;
 
 use std::time::Duration;
 
 use ledgerline_format::{Checkpoint, Commit, Content, FileName, LogId, Mark, State, TableId};
-use ledgerline_log::{Description, Limit, Lookup, Report, Target};
+use ledgerline_log::{Description, Limit, Lookup, Report, Section, Target};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::client::Reader;
@@ -39,6 +41,19 @@ pub(crate) struct Read {
     /// Those of the caller's roster.
     nonces: Vec<Nonce>,
     voucher: Voucher,
+    turn: Turn,
+}
+
+/// Which relay a caller takes this one for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Turn {
+    /// The one to ask first, which may send it on.
+    First,
+    /// Another than that, which has sent it on or was of no use.
+    Other,
+    /// The only one that it can ask.
+    Only,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,8 +63,9 @@ enum Query {
     Name(String),
     /// What are this table's name and definition?
     Description(TableId),
-    /// What is this table's head? I need only the commits that this target does, if any.
-    Head { table: TableId, target: Option<Target> },
+    /// What is this table's head? I need only the commits that this target does, if any, and not
+    /// the sections that I hold.
+    Head { table: TableId, target: Option<Target>, held: Vec<Section> },
     /// What was it just past this limit? I have seen this later checkpoint.
     Past { table: TableId, limit: Limit, later: Checkpoint },
     /// What does the lake log say of these names?
@@ -76,6 +92,8 @@ pub(crate) enum Found {
     Commits(Option<Vec<Commit>>),
     File(Content),
     Frames(Vec<Content>),
+    /// Too many read this table. Ask another relay, and go on doing so for this long.
+    Crowd(Duration),
 }
 
 impl Read {
@@ -112,6 +130,16 @@ impl Query {
             | Self::Resolves { table, .. }
             | Self::File { table, .. }
             | Self::Frames { table, .. } => (*table).into(),
+        }
+    }
+
+    /// Its table, if that table's relay is the first to ask, and any other would do.
+    fn crowd(&self) -> Option<TableId> {
+        match self {
+            Self::Head { table, .. } | Self::Past { table, .. } | Self::Commits { table, .. } => {
+                Some(*table)
+            }
+            _ => None,
         }
     }
 

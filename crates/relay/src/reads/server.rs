@@ -12,18 +12,22 @@ use ledgerline_log::{Description, Head, Log, Logs};
 use tokio::sync::Semaphore;
 
 use super::cache::Cache;
+use super::crowds::Crowds;
 use super::enclose::Encloser;
 use super::feeds::Feeds;
 use super::heads::Reports;
 use super::looks::{Caller, Looks};
+use super::passing::Passing;
 use super::verdicts::Inquiries;
-use super::{Found, Query, Read};
+use super::{Found, Query, Read, Reader, Turn};
 use crate::rights::Rights;
 use crate::{Relays, Reply};
 
 /// More reads than this are refused at once. Those that writers wait for do not count.
 const READS_AT_ONCE: usize = 1024;
 const ABSENCE: Duration = Duration::from_secs(1);
+/// For about this long, a caller that has been sent on asks another relay.
+const SENT_ON_FOR: Duration = Duration::from_mins(1);
 /// A relay that is asked for names reads the lake log at least this often.
 const NAMES_LIFE: Duration = Duration::from_secs(2);
 
@@ -34,6 +38,8 @@ pub(crate) struct Reads {
     pub(super) looks: Looks,
     pub(super) cache: Cache,
     pub(super) reports: Reports,
+    pub(super) crowds: Crowds,
+    pub(super) passing: Passing,
     pub(super) feeds: Feeds,
     pub(super) relays: Arc<Relays>,
     pub(super) inquiries: Inquiries,
@@ -52,6 +58,8 @@ impl Reads {
     pub fn new(logs: Logs, relays: Arc<Relays>, rights: Arc<Rights>) -> Arc<Self> {
         Arc::new(Self {
             feeds: Feeds::new(Encloser::new(logs.objects().clone())),
+            passing: Passing::new(Reader::of_relay(logs.objects().clone(), relays.clone())),
+            crowds: Crowds::new(),
             logs,
             looks: Looks::new(),
             cache: Cache::new(),
@@ -94,7 +102,7 @@ impl Reads {
         let places = if read.hold().is_some() { &self.feeds.places } else { &self.places };
         let place = is_limited.then(|| places.try_acquire().ok()).flatten();
         let full = || codec::encode(&Reply::Full(self.logs.objects().env().jitter(ABSENCE)));
-        if is_limited && (place.is_none() || self.has_no_room_to_open(&read.query)) {
+        if is_limited && (place.is_none() || self.has_no_room_to_open(&read)) {
             return Ok(full());
         }
         let caller = if is_limited { Caller::Reader } else { Caller::Writer };
@@ -102,9 +110,22 @@ impl Reads {
     }
 
     /// The store judges the right during the look, of which not even an error is told until then.
-    async fn find_if_allowed(self: &Arc<Self>, Read { query, voucher, .. }: Read) -> Result<Bytes> {
+    async fn find_if_allowed(
+        self: &Arc<Self>,
+        Read { query, voucher, turn, .. }: Read,
+    ) -> Result<Bytes> {
         let mut check = pin!(self.rights.vouchers.check_reader(query.subject(), &voucher));
-        let mut find = self.find(query);
+        let crowd = query.crowd().filter(|_| turn == Turn::First);
+        let mut find: BoxFuture<_> = match query.crowd() {
+            _ if crowd.is_some_and(|it| self.crowds.has_one(it) && self.relays.has_peer()) => {
+                let span = self.logs.objects().env().jitter(SENT_ON_FOR);
+                Box::pin(ready(Ok(Prepared::Own(Found::Crowd(span)))))
+            }
+            Some(table) if turn == Turn::Other && !self.relays.is_owner(table.into()) => {
+                Box::pin(self.pass_on(query))
+            }
+            _ => self.find(query),
+        };
         let refusal = tokio::select! {
             biased;
             refusal = &mut check => refusal?,
@@ -113,19 +134,48 @@ impl Reads {
                 check.await?
             }
         };
-        Ok(match refusal {
-            Some(refusal) => codec::encode(&refusal),
-            None => match find.await? {
-                Prepared::Own(found) => codec::encode(&Reply::Found(found)),
-                Prepared::Shared(reply) => reply,
-            },
-        })
+        if let Some(refusal) = refusal {
+            return Ok(codec::encode(&refusal));
+        }
+        let reply = match find.await? {
+            Prepared::Own(found @ Found::Crowd(_)) => {
+                return Ok(codec::encode(&Reply::Found(found)));
+            }
+            Prepared::Own(found) => codec::encode(&Reply::Found(found)),
+            Prepared::Shared(reply) => reply,
+        };
+        crowd.inspect(|table| self.crowds.charge(*table, reply.len()));
+        Ok(reply)
     }
 
-    fn has_no_room_to_open(&self, query: &Query) -> bool {
+    fn has_no_room_to_open(&self, Read { query, turn, .. }: &Read) -> bool {
+        let is_passed_on = *turn == Turn::Other && !matches!(query, Query::Past { .. });
         matches!(query, Query::Head { table, .. } | Query::Past { table, .. } | Query::Commits { table, .. }
             | Query::Resolves { table, .. }
-            if self.looks.is_full() && !self.logs.has_read(*table))
+            if !is_passed_on && self.looks.is_full() && !self.logs.has_read(*table))
+    }
+
+    /// What the table's relay says, or else what this one finds in the bucket.
+    async fn pass_on(self: &Arc<Self>, query: Query) -> Result<Prepared> {
+        let passed = match query {
+            Query::Head { table, target, .. } => {
+                self.pass_report(table, target).await.map(Found::Head).map(Prepared::Own)
+            }
+            Query::Commits { table, after, hold } => {
+                self.pass_commits(table, after, hold).await.map(Prepared::Shared)
+            }
+            _ => None,
+        };
+        match passed {
+            Some(passed) => Ok(passed),
+            None if query
+                .crowd()
+                .is_some_and(|it| self.looks.is_full() && !self.logs.has_read(it)) =>
+            {
+                Err(Error::Unavailable("too many logs are being opened".to_owned()))
+            }
+            None => self.find(query).await,
+        }
     }
 
     /// Each kind of query is boxed by itself, or the commonest would take the memory of the largest.
@@ -139,7 +189,9 @@ impl Reads {
         match query {
             Query::Name(name) => own(async move { self.guess(&name).await }, Found::Table),
             Query::Description(table) => own(self.describe(table), Found::Description),
-            Query::Head { table, target } => own(self.report(table, target), Found::Head),
+            Query::Head { table, target, held } => {
+                own(self.report(table, target).map_ok(move |it| it.without(&held)), Found::Head)
+            }
             Query::Past { table, limit, later } => {
                 Box::pin(self.past(table, limit, later).map_ok(Prepared::Shared))
             }

@@ -15,6 +15,7 @@ use crate::keys::Keys;
 use crate::log::{Log, Size};
 use crate::merges::Merges;
 use crate::order::{Script, Snapshots};
+use crate::passing::Passing;
 use crate::past::Past;
 use crate::receipts::Receipts;
 use crate::requests::{Requests, Sent};
@@ -39,6 +40,7 @@ enum Setup {
     Keys { commits: u64, replaces: bool },
     Merges { rivals: &'static [Work], late: &'static [Work] },
     Order(ledgerline_format::Time, &'static [Script]),
+    Passing { commits: u8 },
     Past { ticks: i64 },
     Receipts(crate::receipts::Size),
     Requests(&'static [Sent]),
@@ -85,6 +87,7 @@ impl Case {
             Setup::Order(lead, writers) => {
                 search(Snapshots { writers, lead, rules }, self.branches, order)
             }
+            Setup::Passing { commits } => search(Passing { commits, rules }, self.branches, order),
             Setup::Past { ticks } => search(Past { ticks, rules }, self.branches, order),
             Setup::Receipts(size) => search(Receipts { size, rules }, self.branches, order),
             Setup::Requests(sent) => search(Requests::new(sent, rules), self.branches, order),

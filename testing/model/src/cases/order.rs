@@ -1,4 +1,4 @@
-//! The searches of [`crate::order`] and [`crate::past`].
+//! The searches of [`crate::order`], [`crate::passing`] and [`crate::past`].
 
 use super::{Case, Setup};
 use crate::order::{BELIEVED, FAR};
@@ -21,6 +21,12 @@ pub const CASES: &[Case] = &[
         is_short: true,
         setup: Setup::Order(FAR, &[&[&[0], &[0], &[1]], &[&[1], &[2]]]),
         branches: &["a date is too far to follow"],
+    },
+    Case {
+        name: "passing/heads",
+        is_short: true,
+        setup: Setup::Passing { commits: 5 },
+        branches: &["a section is not sent again", "an older answer comes later"],
     },
     Case {
         name: "past/stalls",

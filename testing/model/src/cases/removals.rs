@@ -112,6 +112,8 @@ impl Rule {
             Self::ReadOnUntilChecked => ("receipts/rivals", Fresh),
             Self::ReadOwnReceiptNext | Self::KeepReceiptOfFloor => ("receipts/trimming", Saved),
             Self::FloorExplainsReceipts => ("receipts/trimming", Progress),
+            Self::ShareUnsentCalls => ("passing/heads", Fresh),
+            Self::SectionNamesItsCommit => ("passing/heads", Exact),
             Self::RereadTable => ("transactions/forgetting", Fresh),
         };
         (search, Some(promise))

@@ -5,6 +5,7 @@ mod barriers;
 mod clocks;
 mod commits;
 mod coordinators;
+mod crowded;
 mod crowds;
 mod failover;
 mod first_versions;

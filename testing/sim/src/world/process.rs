@@ -123,6 +123,10 @@ impl Process {
     pub fn open_relay(self: &Arc<Self>, address: u64) -> Arc<Relay> {
         let me = Member { address: address.to_string(), public_key: self.public_key() };
         let relay = Relay::new(self.logs(), self.options(), self.clone(), me);
+        // Two in three send on all but a table's first readers in each second.
+        if !self.number.is_multiple_of(3) {
+            relay.send_readers_on_from(1);
+        }
         let relay = Arc::new(relay);
         self.relay.get_or_init(|| Arc::downgrade(&relay));
         relay
