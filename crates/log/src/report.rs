@@ -164,6 +164,12 @@ impl Log {
         if commits.len() > MOST_COMMITS || more_files.sum::<usize>() >= MOST_MORE_FILES {
             return Ok(None);
         }
+        // No packing shortens hashes, so a flood of them is too long before any is encoded.
+        let keys = commits.iter().filter_map(|it| it.change.by_key.as_ref());
+        let inline = keys.filter(|it| it.keys.files().is_empty()).map(|it| it.count as usize);
+        if inline.fold(0, usize::saturating_add) > MOST_BYTES / size_of::<u128>() {
+            return Ok(None);
+        }
         let section = |name: Section, encode: &dyn Fn() -> Bytes| {
             (name, earlier.and_then(|it| it.section(name)).unwrap_or_else(|| Content(encode())))
         };
