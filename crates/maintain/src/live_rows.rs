@@ -101,6 +101,7 @@ impl LiveRows {
             loaded.rows += fill(&loaded.map, effort, view, plan).await?;
         }
         let parts = shards.iter().map(|shard| loaded.map.only([shard].into_iter().collect()));
+        let effort = effort.saturating_mul(loaded.first_rows);
         let settled = stream::iter(Vec::from_iter(parts))
             .map(|map| compute(effort, move || map.settle().map_err(cannot_spill)));
         settled.buffer_unordered(parallelism()).try_collect::<()>().await?;

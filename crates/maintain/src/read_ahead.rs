@@ -68,7 +68,10 @@ fn read(mut follower: Follower) -> (UnboundedReceiver<Run>, Task<()>) {
     (received, task)
 }
 
+/// With the keys that will be fetched for it.
 fn bytes_of(Commit { change, .. }: &Commit) -> u64 {
-    let sets = inline_set_bytes(change).sum::<usize>() as u64;
-    (change.listed() as u64 + 1) * ENTRY_BYTES + change.enclosed_bytes() + sets
+    let stored = change.by_key.iter().filter(|it| !it.keys.files().is_empty());
+    let fetched = stored.map(|it| it.count.min(MOST_BYTES) * size_of::<u128>() as u64).sum::<u64>();
+    let held = change.enclosed_bytes() + inline_set_bytes(change).sum::<usize>() as u64;
+    (change.listed() as u64 + 1) * ENTRY_BYTES + held + fetched
 }
