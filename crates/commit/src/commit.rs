@@ -49,8 +49,12 @@ impl Edit {
     }
 
     fn has_large_sets(&self) -> bool {
-        // Under a lock there is nothing to compare them with.
-        self.change.as_ref().is_some_and(|it| it.lock.is_none() && it.set_files().next().is_some())
+        self.is_compared() && self.change.as_ref().is_some_and(|it| it.set_files().next().is_some())
+    }
+
+    /// Under a lock there is nothing to compare its sets with, and the state alone judges a resolve.
+    fn is_compared(&self) -> bool {
+        self.change.as_ref().is_none_or(|it| it.lock.is_none() && it.scope().is_none())
     }
 }
 
@@ -318,7 +322,9 @@ impl Writer {
         if !edits.iter().any(|edit| self.must_store_sets(edit)) {
             return Ok(());
         }
-        try_join_all(edits.iter_mut().map(|edit| self.catch_up(edit))).await?;
+        let others =
+            edits.iter_mut().filter(|it| it.change.as_ref().is_none_or(|it| it.scope().is_none()));
+        try_join_all(others.map(|edit| self.catch_up(edit))).await?;
         let store = async |edit: &mut Edit| {
             if let Some(change) = edit.change.take().map(Arc::unwrap_or_clone) {
                 let change = detach_large_sets(self.objects(), edit.table, change).await?;
