@@ -13,6 +13,7 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use ledgerline::{Table, Target};
 use ledgerline_format::Shards;
+use rustix::process::Signal;
 use serde_json::json;
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
@@ -22,7 +23,7 @@ use super::{Job, Site, open, quantile, report};
 use crate::keyed;
 use crate::preload::preload;
 use crate::rows::table_name;
-use crate::stage::resident_megabytes;
+use crate::stage::{resident_megabytes, signal};
 
 /// Each has its own keys, so the order of their commits does not matter.
 const WRITERS: u64 = 16;
@@ -34,13 +35,13 @@ const POLL: Duration = Duration::from_millis(50);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    #[arg(long, default_value_t = 40_000_000)]
+    #[arg(long, default_value_t = 100_000_000)]
     rows: u64,
     /// How many there are, in turn.
     #[arg(long, value_delimiter = ',', default_value = "1,2,4")]
     maintainers: Vec<u32>,
     /// Each one's memory for keys. At 30 bytes a row, the others go to disk.
-    #[arg(long, default_value_t = 200)]
+    #[arg(long, default_value_t = 500)]
     key_memory_mb: u64,
     /// How many keys each burst upserts. Writers are slowed above 4 million.
     #[arg(long, default_value_t = 3_200_000)]
@@ -76,7 +77,8 @@ pub async fn resolve(args: Args, settings: &[String]) -> Result<()> {
         timeout(LONGEST_WAIT, stream.until_shared_by(count)).await??;
         let (ready_s, mut rates) = (began.elapsed().as_secs(), Vec::new());
         for _ in 0..args.bursts {
-            rates.push(timeout(LONGEST_WAIT, stream.burst(args.keys)).await??);
+            timeout(LONGEST_WAIT, stream.until_shared_by(count)).await??;
+            rates.push(timeout(LONGEST_WAIT, stream.burst(args.keys, &running)).await??);
         }
         let memory = running.iter().filter_map(|child| resident_megabytes(child.id()?));
         let figures = json!({
@@ -136,9 +138,12 @@ impl Stream {
         Ok(())
     }
 
-    /// The keys a second, from its first upsert until its last is resolved.
-    async fn burst(&self, keys: u64) -> Result<u64> {
-        let (began, commits) = (Instant::now(), keys.div_ceil(WRITERS * COMMIT_KEYS));
+    /// The keys a second at which a backlog is resolved. The maintainers are frozen while it is written,
+    /// or the writers would set the pace.
+    async fn burst(&self, keys: u64, maintainers: &[Child]) -> Result<u64> {
+        let tell = |what| maintainers.iter().filter_map(Child::id).for_each(|id| signal(id, what));
+        let commits = keys.div_ceil(WRITERS * COMMIT_KEYS);
+        tell(Signal::STOP);
         let writers = (0..WRITERS).map(|writer| {
             let stream = self.clone();
             tokio::spawn(async move {
@@ -149,6 +154,8 @@ impl Stream {
             })
         });
         try_join_all(writers).await?.into_iter().collect::<Result<()>>()?;
+        let began = Instant::now();
+        tell(Signal::CONT);
         self.until_resolved().await?;
         Ok(((commits * WRITERS * COMMIT_KEYS) as f64 / began.elapsed().as_secs_f64()) as u64)
     }
