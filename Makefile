@@ -156,7 +156,7 @@ test-buckets: develop packages
 	time scripts/with-cluster $(CARGO_TEST) --test contract -- --ignored s3
 	time scripts/with-azurite $(CARGO_TEST) --test contract -- --ignored azure
 	time scripts/with-azurite .tools/bin/pytest -m azure python/tests/storage
-	time scripts/with-radosgw .tools/bin/pytest -m ceph python/tests/storage
+	time scripts/with-radosgw .tools/bin/pytest -m ceph python/tests/storage python/tests/engines/test_access_keys.py
 
 # No test may ask for the role of the machine that runs it.
 suite-%: export AWS_EC2_METADATA_DISABLED := true
@@ -178,7 +178,8 @@ test-jvm: compile packages | engines $(MORE_ENGINES)
 
 ## Trino, dbt, ClickHouse, DuckDB 2.0, Iceberg's sink for Kafka Connect, and its compatibility kit.
 test-engines: develop $(MORE_ENGINES) $(JAVA25_HOME)/bin/java .tools/duckdb2/ready .tools/chdb/ready .tools/dbt/ready
-	time JAVA25_HOME=$(JAVA25_HOME) .tools/bin/pytest -m engines --numprocesses $$((($(CORES) + 7) / 8)) --dist worksteal python/tests/engines
+	time JAVA25_HOME=$(JAVA25_HOME) scripts/with-radosgw .tools/bin/pytest -m "engines and ceph" python/tests/engines
+	time JAVA25_HOME=$(JAVA25_HOME) .tools/bin/pytest -m "engines and not ceph" --numprocesses $$((($(CORES) + 7) / 8)) --dist worksteal python/tests/engines
 	time PYTHONPATH=$(CURDIR)/.tools/duckdb2 .tools/bin/pytest -k duckdb --numprocesses $$((($(CORES) + 7) / 8)) --dist worksteal python/tests/engines
 
 # Each has a folder of its own, as .tools has another DuckDB, and chDB and dbt would bring other versions of its packages.

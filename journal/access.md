@@ -60,7 +60,8 @@ Trino sends its exchange of tokens to the one server that it is given, which mus
 The design had writers put under `foreign/v*`. A `*` also matches slashes, an older lake may list a file of any name there, and one writer could change another's upload before its commit.
 So each user has a folder within its load's, which no older file can be in. The shared answer is rendered once, and the folder is spliced into its text.
 
-A policy has 2,048 characters, so it cannot name an imported table's files. Their folder may hold another table's. Only an adopted table's folder is known to be its own, and other imports past about ten are refused.
+A policy has 2,048 characters, so it cannot name an imported table's files. Their folder may hold another table's. Imports past about ten are refused, unless they were adopted.
+I first lent an adopted table's whole folder, as its own. The attack then read a `_private/` that adoption had passed over, and another table's import in a subfolder. The policy now has the shape of the files' folders, and denies what lies deeper.
 
 What the real clients taught:
 
@@ -80,7 +81,7 @@ What the real clients taught:
 | Subscribers | They need the bucket's keys, so no grant binds them | |
 | Drop, undrop, restore | A drop ends a table's grants, and nothing brings one back | `a_grant_follows_its_table_and_no_restore_or_undrop_revives_one` |
 | Backup, repair | The grants are there, and suspended | `test_a_backup_serves_no_user_until_its_grants_are_confirmed`, `a_repair_that_loses_a_revocation_suspends_all_grants` |
-| Adopted files | Keys read the source's folder, and write nothing there | `test_keys_reach_an_adopted_tables_own_files_and_no_neighbour` |
+| Adopted files | Keys read the folders of its files, and write nothing there | `test_keys_reach_an_adopted_tables_own_files_and_no_neighbour` |
 | Views | They are granted as tables are, and run as their reader | `test_a_view_gives_no_right_on_its_tables_and_names_no_owner`, `test_trino_with_no_key` |
 | The three connectors, read-only callers | They use the bucket's keys, and only replay the record | |
 | No relay | The tests have none, and the benchmark has one | |

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
-use crate::policy::plain_path;
+use crate::imports::plain_path;
 use crate::{Args, Reach};
 
 /// Each takes one or two kilobytes.

@@ -3,12 +3,13 @@
 //! ```text
 //! issuer    whose OIDC token it is          policy    what one table's keys may do
 //! signed    the catalog's own tokens        lender    those keys, from the store's STS
-//! audit     who did what
+//! audit     who did what                    imports   the part of that outside the lake
 //! ```
 //!
 //! The grants themselves are part of the lake log, and the catalog's `access` module goes by them.
 
 mod audit;
+mod imports;
 mod issuer;
 mod lender;
 mod policy;
@@ -19,9 +20,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 pub use audit::AuditLog;
+pub use imports::Imports;
 pub use issuer::Issuer;
 pub use lender::Lender;
-pub use policy::{Imports, Reach, Use, upload_folder};
+pub use policy::{Reach, Use, upload_folder};
 pub use signed::{Claims, Signer, unverified_subject};
 
 /// Why a token names nobody.

@@ -183,10 +183,14 @@ def test_duckdb_with_no_key(guarded: Guarded) -> None:
 
 
 @on_each_store
-def test_keys_reach_an_adopted_tables_own_files_and_no_neighbour(guarded: Guarded) -> None:
+@pytest.mark.parametrize("folder", ["", "d{}/"])
+def test_keys_reach_an_adopted_tables_own_files_and_no_neighbour(
+    guarded: Guarded, folder: str
+) -> None:
     lake, root = guarded.lake, guarded.root
-    own = [f"{root}/old/{n}.parquet" for n in range(40)]
+    own = [f"{root}/old/{folder.format(n % 3)}{n}.parquet" for n in range(40)]
     alone, neighbour = f"{root}/older/a.parquet", f"{root}/older/b.parquet"
+    within = [f"{root}/old/{it}.parquet" for it in ("_private/a", "later/a", "_a", "d1/later/a")]
     with guarded.as_owner():
         store = S3FileSystem(endpoint_override=guarded.endpoint, region="us-east-1")
         for n, uri in enumerate([*own, alone, neighbour]):
@@ -194,20 +198,42 @@ def test_keys_reach_an_adopted_tables_own_files_and_no_neighbour(guarded: Guarde
         wait_until(lambda: len(listing(guarded, None, f"{root}/old")[1]) == 42)
         lake.adopt("sales.adopted", f"{root}/old", trust_listing=True)
         lake.import_files("sales.one", [alone])
-        lake.import_files("sales.many", f"{root}/old", trust_listing=True)
+        if not folder:
+            lake.import_files("sales.many", f"{root}/old", trust_listing=True)
+    assert [guarded.store(None, "PUT", it)[0] for it in within] == [200] * 4
     lake.grant("write", namespaces="sales", users="ada")
 
     for name, readable in ("sales.adopted", own[0]), ("sales.one", alone):
         keys, _ = lent(guarded, "ada", name)
         renewal = guarded.ask("ada", "GET", keys["client.refresh-credentials-endpoint"][3:]).json()
         for each in keys, renewal["storage-credentials"][0]["config"]:
-            for uri in own[0], alone, neighbour:
+            for uri in own[0], alone, neighbour, *within:
                 assert (guarded.store(each, "GET", uri)[0] == 200) == (uri == readable)
                 assert guarded.store(each, "PUT", uri.replace(".", "-deletes."))[0] == 403
-    assert "adopt that folder" in guarded.load("ada", "sales.many").text
+    assert folder or "adopt that folder" in guarded.load("ada", "sales.many").text
 
     db = guarded.duckdb("ada")
     assert db.sql("SELECT sum(id) FROM lake.sales.adopted").fetchall() == [(820,)]
     assert len(guarded.pyiceberg("ada").load_table("sales.one").scan().to_arrow()) == 1
     with pytest.raises(DuckDbError, match="copy-on-write"):
         db.sql("DELETE FROM lake.sales.adopted WHERE id = 1")
+
+
+def test_no_name_that_a_writer_can_put_stops_or_misleads_cleanup(guarded: Guarded) -> None:
+    lake = guarded.lake
+    lake.create_table("sales.brief", SCHEMA, retention=1, grace=1)
+    lake.grant("write", tables="sales.brief", users="eve")
+    keys, own = lent(guarded, "eve", "sales.brief")
+    others = lake.table("hr.pay").scan().files()[0].split("/tables/")[1]
+    names = [f"../../../../{others}", "a//b", "./a", "a%01b", "plain"]
+    assert [guarded.store(keys, "PUT", f"{own}/{it}")[0] for it in names] == [200] * len(names)
+    wait_until(lambda: len(listing(guarded, None, f"{own}/")[1]) == len(names))
+    lake.drop_table("sales.brief")
+
+    def is_purged() -> bool:
+        lake.vacuum(full=True)
+        return guarded.store(None, "GET", f"{own}/plain")[0] == 404
+
+    wait_until(is_purged)
+    assert guarded.store(None, "GET", f"{guarded.uri}/tables/{others}")[1].startswith("PAR1")
+    lake.verify()

@@ -211,6 +211,10 @@ def test_a_view_gives_no_right_on_its_tables_and_names_no_owner(guarded: Guarded
     shown = guarded.ask("eve", "GET", "namespaces/sales/views/peek")
     assert shown.ok and "boss" not in shown.text
     assert guarded.load("eve", "hr.pay").status_code == 404
+    id = next(
+        it["checks"][-1]["id"] for it in guarded.audit()[::-1] if it["path"].endswith("/peek")
+    )
+    assert guarded.ask("eve", "GET", f"tables/{id}/credentials?writes=true").status_code == 404
     assert (listed(guarded, "eve", "sales", "views"), listed(guarded, "bob", "sales", "views")) == (
         ["peek"],
         None,
@@ -287,7 +291,8 @@ def test_the_audit_log_tells_who_loaded_changed_and_was_refused(guarded: Guarded
     guarded.call(guarded.issuer.token("ada", exp=1), "GET", "namespaces")
     guarded.call(TOKEN, "DELETE", "namespaces/hr/tables/pay")
 
-    *_, load, commit, hidden, expired, drop = guarded.audit()
+    *_, load, begun, commit, hidden, expired, _, drop = guarded.audit()
+    assert (begun["user"], begun["path"], begun["status"]) == ("ada", commit["path"], None)
     assert (load["user"], load["status"], load["version"]) == ("ada", 200, 1)
     assert load["lent"] == table.io.properties["s3.access-key-id"]
     assert (commit["user"], commit["method"], commit["version"]) == ("ada", "POST", 2)
@@ -306,6 +311,8 @@ def test_nothing_is_given_out_that_the_audit_log_cannot_take(guarded: Guarded) -
     guarded.url = guarded.serve().url
     answer = guarded.load("ada", "sales.orders")
     assert answer.status_code == 503 and "audit log" in answer.text
+    assert not guarded.call(TOKEN, "DELETE", "namespaces/hr/tables/pay").ok
+    assert "hr.pay" in guarded.lake.tables()
 
 
 def test_a_create_that_passes_for_a_repeat_grants_nothing(guarded: Guarded) -> None:

@@ -195,7 +195,9 @@ class Guarded:
         curl += ["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
         curl += ["-H", f"x-amz-security-token: {keys['s3.session-token']}"] if keys else []
         curl += ["--data-binary", "junk"] if method == "PUT" else []
-        url = f"{self.endpoint}/{uri.removeprefix('s3://')}"
+        # It signs the path as it is given.
+        path, mark, query = uri.removeprefix("s3://").partition("?")
+        url = f"{self.endpoint}/{path.replace('=', '%3D')}{mark}{query}"
         answer = subprocess.run([*curl, url], check=True, capture_output=True).stdout
         return int(answer[-3:]), answer[:-3].decode(errors="replace")
 

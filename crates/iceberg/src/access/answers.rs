@@ -1,5 +1,7 @@
 //! What leaves with a table's metadata: a handle's token, and for a user keys and a folder of its own.
 
+use std::time::Duration;
+
 use axum::extract::{Path, Query};
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
@@ -7,7 +9,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use bytes::Bytes;
 use ledgerline::grants::Right;
-use ledgerline::{Error, TableId, Version};
+use ledgerline::{Error, Kind, TableId, Version};
 use ledgerline_access::{Imports, Reach, Use, upload_folder};
 use ledgerline_format::layout;
 use serde::Deserialize;
@@ -144,11 +146,11 @@ impl Catalog {
             (Imports::default(), format!("writes={}", purpose != Use::Read));
         if let Some(served) = served.filter(|it| it.has_imports()) {
             let root = served.view().definition().adoption.as_ref().map(|it| it.root.as_str());
-            imports = Imports::new(self.lake.uri(), root, served.imports().await?.into_iter());
+            imports = Imports::new(self.lake.uri(), root, served.imports().await?)?;
             renewal += &format!("&version={}", served.version());
         }
         let home = format!("{}{}/", self.lake.uri(), layout::home(table.into()));
-        let prefixes = [home].into_iter().chain(imports.prefixes().cloned()).collect();
+        let prefixes = [home].into_iter().chain(imports.prefixes.iter().cloned()).collect();
         let keys =
             lender.lend(&Reach { user: user.name.to_string(), table, purpose, imports }).await?;
         let mut settings = json!(lender.settings(&keys));
@@ -192,6 +194,8 @@ async fn by_id(
     let table = u64::from_str_radix(&id, 16).map(TableId);
     let table = table.map_err(|_| Error::NotFound(format!("no table has the id {id:?}")))?;
     let (catalog, purpose) = gate.table_by_id(table, renewal.writes).await?;
+    let head = catalog.lake.logs().lake().recent(Duration::MAX).await?;
+    head.state.catalog.kind_of(table).require(Kind::Table, &id)?;
     let served = match renewal.version {
         Some(at) => {
             Some(catalog.mirrors.brief_at(&catalog.lake.table_by_id(table, &id), at).await?)

@@ -19,12 +19,13 @@ mod tokens;
 use std::sync::Arc;
 
 use axum::extract::Request;
+use axum::http::{Method, Uri};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use chrono::{DateTime, SecondsFormat};
-use ledgerline::{Error, Lake};
+use ledgerline::{Error, Lake, Time};
 use ledgerline_access::{Args, AuditLog, Issuer, Lender, Signer};
-use serde_json::json;
+use serde_json::{Value, json};
 
 pub use self::answers::{Answer, routes};
 pub use self::callers::Caller;
@@ -99,15 +100,24 @@ impl Access {
     }
 }
 
-/// Answers a request as its caller's, and logs that.
+/// Answers a request as its caller's, and logs that. A change is also logged before it begins, since
+/// it may be saved by a server that does not live to answer.
 pub async fn admit(catalog: &Catalog, mut request: Request, next: Next, writes: bool) -> Response {
-    let audit = catalog.access.audit.as_ref();
-    let audit = audit.map(|log| (log, request.method().clone(), request.uri().clone()));
+    let (method, uri) = (request.method().clone(), request.uri().clone());
+    let log = |caller: Option<&Caller>, response: Option<&Response>| {
+        let Some(log) = &catalog.access.audit else { return Ok(()) };
+        let event = event(catalog.lake.logs().objects().now(), (&method, &uri), caller, response);
+        let unlogged = |error| format!("the audit log cannot be written: {error}");
+        log.write(&event).map_err(|error| Failure::from(Error::Unavailable(unlogged(error))))
+    };
     let (caller, response) = match catalog.identify(&mut request, writes).await {
         Ok(caller) => {
             let caller = Arc::new(caller);
             request.extensions_mut().insert(Gate::new(catalog.for_caller(caller.clone())));
-            let response = match writes.then(|| settings::check_writing(request.headers())) {
+            let begin = || {
+                settings::check_writing(request.headers()).and_then(|()| log(Some(&caller), None))
+            };
+            let response = match writes.then(begin) {
                 Some(Err(failure)) => failure.into_response(),
                 _ => next.run(request).await,
             };
@@ -115,20 +125,27 @@ pub async fn admit(catalog: &Catalog, mut request: Request, next: Next, writes: 
         }
         Err(failure) => (None, settings::advise(failure, request.headers()).into_response()),
     };
-    let Some((log, method, uri)) = audit else { return response };
-    let now = DateTime::from_timestamp_micros(catalog.lake.logs().objects().now().0);
-    let mut event = caller.map_or(json!({}), |it| it.account());
-    event["time"] = now.unwrap_or_default().to_rfc3339_opts(SecondsFormat::Micros, true).into();
+    match log(caller.as_deref(), Some(&response)) {
+        Ok(()) => response,
+        Err(failure) if writes => Failure::Unknown(failure.to_string()).into_response(),
+        Err(failure) => failure.into_response(),
+    }
+}
+
+fn event(
+    now: Time,
+    (method, uri): (&Method, &Uri),
+    caller: Option<&Caller>,
+    response: Option<&Response>,
+) -> Value {
+    let (now, path) = (DateTime::from_timestamp_micros(now.0).unwrap_or_default(), uri.path());
+    let mut event = caller.map_or(json!({}), Caller::account);
+    event["time"] = now.to_rfc3339_opts(SecondsFormat::Micros, true).into();
     event["method"] = method.as_str().into();
-    event["path"] = uri.path()[..uri.path().floor_char_boundary(LONGEST_PATH_LOGGED)].into();
-    event["status"] = response.status().as_u16().into();
-    if let Some(Refused(why)) = response.extensions().get() {
+    event["path"] = path[..path.floor_char_boundary(LONGEST_PATH_LOGGED)].into();
+    event["status"] = response.map(|it| it.status().as_u16()).into();
+    if let Some(Refused(why)) = response.and_then(|it| it.extensions().get()) {
         event["refused"] = why.as_str().into();
     }
-    let unlogged = |error| format!("the audit log cannot be written: {error}");
-    match log.write(&event).map_err(unlogged) {
-        Ok(()) => response,
-        Err(why) if writes => Failure::Unknown(why).into_response(),
-        Err(why) => Failure::from(Error::Unavailable(why)).into_response(),
-    }
+    event
 }
