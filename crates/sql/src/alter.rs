@@ -10,7 +10,7 @@ use ledgerline_data::uuids::marked;
 
 use crate::create::{Setting, stored_type};
 use crate::engine::Engine;
-use crate::relations::lake_name;
+use crate::relations::{lake_name, new_name};
 use crate::{refuse, unsupported};
 
 #[derive(Debug)]
@@ -45,7 +45,7 @@ impl Alter {
         let what = match &alter.operations[..] {
             [AlterTableOperation::RenameTable { table_name }] => {
                 let (RenameTableNameKind::To(name) | RenameTableNameKind::As(name)) = table_name;
-                What::Rename(lake_name(name)?)
+                What::Rename(new_name(&lake_name(&alter.name)?, name)?)
             }
             operations => What::Redefine(operations.iter().map(Step::new).collect::<Result<_>>()?),
         };

@@ -35,6 +35,7 @@ mod mean;
 mod moments;
 mod moving;
 mod named;
+mod namesakes;
 mod params;
 mod percentile;
 mod primary_key;

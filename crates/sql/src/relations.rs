@@ -9,13 +9,13 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     self, ObjectName, Query, TableFactor, VisitMut, VisitorMut, With,
 };
-use ledgerline::namespaces::join;
+use ledgerline::namespaces::{join, split};
 use ledgerline::{Error, Result};
 use ledgerline_expr::walk;
 
 use crate::information::Subject;
-use crate::invalid;
 use crate::tables::{alias_of, quoted};
+use crate::{invalid, namesakes};
 
 /// The lake's name for `t`, `sales.orders` or `"sales.orders"`.
 pub fn lake_name(name: &ObjectName) -> Result<String> {
@@ -78,22 +78,42 @@ pub fn flatten(statement: &mut ast::Statement) -> Result<BTreeSet<String>> {
 
 /// The same for SQL whose subqueries are [set apart](set_apart). Other names are `within` a namespace.
 pub fn resolve(sql: &mut impl VisitMut, within: &[String]) -> Result<BTreeSet<String>> {
-    let mut found = BTreeSet::new();
+    let whole_name = |name: &ObjectName| match last_of(name) {
+        last if name.0.len() == 1 && (within.is_empty() || last.contains('@')) => Ok(None),
+        last if name.0.len() == 1 => Ok(Some(join(within, &last).unwrap_or(last))),
+        _ => lake_name(name).map(Some),
+    };
+    let mut unaliased = Vec::new();
+    each_table(sql, |factor| {
+        if let TableFactor::Table { name, alias: None, .. } = factor {
+            unaliased.push(whole_name(name)?.unwrap_or_else(|| last_of(name)));
+        }
+        Ok(())
+    })?;
+    let (apart, mut found) = (namesakes::tell_apart(sql, &unaliased)?, BTreeSet::new());
     each_table(sql, |factor| {
         let TableFactor::Table { name, alias, .. } = factor else { return Ok(()) };
-        let last = name.0.last().and_then(|it| it.as_ident()).map(|it| it.value.clone());
-        let (last, is_qualified) = (last.unwrap_or_default(), name.0.len() > 1);
-        let whole = match is_qualified {
-            true => lake_name(name)?,
-            false if within.is_empty() || last.contains('@') => return Ok(()),
-            false => join(within, &last).unwrap_or_else(|| last.clone()),
-        };
+        let (whole, last) = (whole_name(name)?, last_of(name));
+        if let Some(table) = apart.iter().find(|it| *it == whole.as_ref().unwrap_or(&last)) {
+            alias.get_or_insert_with(|| alias_of(&namesakes::alias(table)));
+        }
+        let Some(whole) = whole else { return Ok(()) };
         alias.get_or_insert_with(|| alias_of(&last));
         *name = quoted(&whole).into();
         found.insert(whole);
         Ok(())
     })?;
     Ok(found)
+}
+
+fn last_of(name: &ObjectName) -> String {
+    name.0.last().and_then(|it| it.as_ident()).map(|it| it.value.clone()).unwrap_or_default()
+}
+
+/// The lake's name that `RENAME TO` gives a table. One that names no namespace keeps the table's.
+pub fn new_name(table: &str, to: &ObjectName) -> Result<String> {
+    let (name, levels) = (lake_name(to)?, split(table).0.into_iter().map(str::to_owned));
+    Ok(join(&Vec::from_iter(levels), &name).filter(|_| to.0.len() == 1).unwrap_or(name))
 }
 
 /// Ends the name of each named subquery with `@` and a mark, unless it has one.

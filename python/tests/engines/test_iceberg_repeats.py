@@ -82,7 +82,7 @@ def use_a_view(catalog, session):
     note = {"action": "set-properties", "updates": {"team": "north"}}
     assert session.post(f"{url}/v", json={"updates": [note]}).ok
     assert session.get(url).ok and session.head(f"{url}/v").ok and session.get(f"{url}/v").ok
-    assert catalog.lake.sql("FROM v").to_arrow().to_pylist() == [{"n": 3}]
+    assert catalog.lake.sql("SELECT * FROM v").to_arrow().to_pylist() == [{"n": 3}]
     source, destination = ({"namespace": ["default"], "name": name} for name in "vw")
     move = {"source": source, "destination": destination}
     assert session.post(f"{catalog.url}/v1/views/rename", json=move).ok

@@ -221,3 +221,32 @@ def test_namespaces(lake: ll.Lake) -> None:
         lake.sql("DROP SCHEMA sales")
     lake.sql("DROP VIEW sales.light; DROP SCHEMA sales; DROP SCHEMA IF EXISTS sales")
     assert lake.namespaces() == ["default"]
+
+
+def test_tables_of_one_name_are_told_apart_by_their_namespaces(lake: ll.Lake) -> None:
+    lake.sql("CREATE TABLE a.t AS SELECT 3 AS id; CREATE TABLE b.t AS SELECT id + 1 AS id FROM v")
+    for query, expected in {
+        "SELECT a.t.id, b.t.id + 0 FROM a.t, b.t": [(3, 3), (3, 4)],
+        "SELECT b.t.* FROM a.t JOIN b.t ON a.t.id < b.t.id": [(4,)],
+        "SELECT id FROM b.t WHERE EXISTS (SELECT 1 FROM a.t WHERE a.t.id = b.t.id)": [(3,)],
+        "SELECT id FROM b.t WHERE EXISTS (SELECT 1 FROM t WHERE default.t.id = b.t.id)": [(3,)],
+        "SELECT id FROM b.t WHERE EXISTS (SELECT 1 FROM v AS t WHERE kg / 10 = b.t.id)": [(3,)],
+        "SELECT t.id FROM b.t WHERE t.id NOT IN (SELECT t.id FROM a.t)": [(4,)],
+    }.items():
+        lake.create_view("w", query, replace=True)
+        assert found(lake, query) == found(lake, "SELECT * FROM w") == expected, query
+    with pytest.raises(ll.InvalidInputError, match="give them aliases"):
+        lake.sql("DELETE FROM b.t WHERE EXISTS (SELECT 1 FROM a.t WHERE t.id = b.t.id)")
+    for statement, left in {
+        "UPDATE b.t SET id = b.t.id + a.t.id FROM a.t WHERE a.t.id < b.t.id": [3, 7],
+        "DELETE FROM b.t WHERE EXISTS (SELECT 1 FROM a.t WHERE a.t.id = b.t.id)": [7],
+        "MERGE INTO b.t USING a.t ON a.t.id = b.t.id WHEN NOT MATCHED THEN INSERT VALUES (a.t.id)": [
+            3,
+            7,
+        ],
+        "DELETE FROM b.t USING a.t WHERE a.t.id = b.t.id": [7],
+    }.items():
+        lake.sql(statement)
+        assert found(lake, "SELECT * FROM b.t") == [(it,) for it in left], statement
+    lake.sql("ALTER TABLE a.t RENAME TO z; ALTER TABLE b.t RENAME TO default.z")
+    assert lake.tables() == ["a.z", "t", "z"]

@@ -17,6 +17,7 @@ from . import (
     publishers,
     readers,
     relayed,
+    replacers,
     rivals,
     scenes,
     sql,
@@ -71,6 +72,7 @@ SIZES = {
     "transactors": (0, 0, "clients that open parts in the hot tables"),
     "overtakers": (0, 0, "processes that open parts in tables of their own, and write past them"),
     "undroppers": (0, 0, "clients that race undrops with purges"),
+    "replacers": (0, 0, "clients that replace a table by a query of itself, beside its writers"),
     "veterans": (0, 0, "clients whose writers keep their handles while their tables are changed"),
     "twins": (0, 0, "clients whose subscribers share a name, beside unsubscribes and undrops"),
     "copiers": (0, 0, "clients that back up the lake, kill the backup, and read the copy"),
@@ -154,6 +156,7 @@ def _players(options):
     counts |= {statements.Redoer: options.redoers, relayed.Follower: options.followers}
     counts |= dict.fromkeys([publishers.Publisher, publishers.Widener], options.publishers)
     counts |= {backups.Copier: options.copiers, undroppers.Undropper: options.undroppers}
+    counts |= {replacers.Replacer: options.replacers}
     counts |= {veterans.Veteran: options.veterans, twins.Twins: options.twins}
     counts |= {overtakers.Witness: min(1, options.transactors)}
     return counts | {rivals.Omitter: options.rivals, relayed.Lingerer: options.followers}

@@ -44,6 +44,7 @@ RUNS = {
     "vouchers": f"{QUICK} {SMALL} {VOUCHERS} --faults {RACE_FAULTS}",
     "backups": f"{QUICK} {SMALL} --copiers 1 --undroppers 2 --faults {NEWCOMER_FAULTS}",
     "veterans": f"{QUICK} {SMALL} --veterans 2 --twins 3 --freeze 5 --faults {RACE_FAULTS}",
+    "replacers": f"{QUICK} {SMALL} --replacers 2 --faults {RACE_FAULTS}",
     "uploads": f"{QUICK} {SMALL} --uploads --faults kill_node,lost_replies {ZOMBIES}",
     "losses": "--cases 8 --slack 3",
     "sequences": "--sequences 2 --steps 40",

@@ -20,6 +20,7 @@ pub fn commits(Evidence { truth, history, .. }: &Evidence) -> Finding {
         require!(follows_drop || !is_undrop, "{id} was undropped, and had not been dropped");
         let (Some(write), Some(intent)) = (commit.write, &commit.intent) else { continue };
         check_unseen(write, intent, ahead)?;
+        check_replaces(write, intent, commit, ahead)?;
         check_epoch(id, table, commit)?;
         for intent in history.writes[write].intents.iter().filter(|i| i.operation.is_none()) {
             let table = &truth.tables[&intent.table];
@@ -27,6 +28,18 @@ pub fn commits(Evidence { truth, history, .. }: &Evidence) -> Finding {
             check_unseen(write, intent, &table.commits[..place])?;
         }
     }
+    Ok(())
+}
+
+/// A replace has seen all that is ahead of it, and all that follows one has seen it.
+fn check_replaces(write: usize, mine: &Intent, commit: &Commit, ahead: &[Commit]) -> Finding {
+    let follows = mine.basis == commit.mark.version.checked_sub(1);
+    require!(follows || !commit.change.replaces_table(), "the replace {write} missed a commit");
+    let Some(last) = ahead.iter().rfind(|it| it.change.replaces_table()) else { return Ok(()) };
+    let revision = last.change.definition.as_ref().map_or(0, |it| it.revision);
+    let has_seen = mine.basis.is_none_or(|basis| basis >= last.mark.version)
+        && commit.change.add.iter().all(|file| file.revision >= revision);
+    require!(has_seen, "write {write} is from before the replace that it follows");
     Ok(())
 }
 
@@ -124,6 +137,8 @@ pub fn refusals(evidence: &Evidence) -> Finding {
             |it: &Intent| matches!(it.operation, Some(Operation::Resolve | Operation::Restore(_)));
         let is_resolve = |it: &Intent| it.operation == Some(Operation::Resolve);
         let is_undrop = evidence.truth.is_drop(mine.table, version.saturating_sub(1));
+        let commit = evidence.truth.commit(mine.table, *version);
+        let is_replace = commit.is_some_and(|it| it.change.replaces_table());
         let is_fair = match reason {
             // Only those that say which rows are dead mind a resolve, or are minded by one.
             _ if !matches!(reason, Reason::Epoch | Reason::Sequence)
@@ -148,6 +163,7 @@ pub fn refusals(evidence: &Evidence) -> Finding {
             Reason::Definition if is_undrop => {
                 mine.operation == Some(Operation::Alter) && mine.basis < Some(*version)
             }
+            Reason::Definition if is_replace => mine.basis < Some(*version),
             Reason::Definition => theirs.is_some_and(|it| it.operation == Some(Operation::Alter)),
             Reason::Epoch => mine.token.as_ref().is_some_and(|token| {
                 let mut claims = evidence.truth.tables[&mine.table].claims.iter();
