@@ -12,10 +12,10 @@ use ledgerline_format::OWN_DIALECT;
 
 use crate::create::Setting;
 use crate::engine::Engine;
-use crate::relations::{self, lake_name};
-use crate::statement::parse_query;
+use crate::relations::lake_name;
+use crate::stars::{self, Stars};
 use crate::tables::{Scope, Wanted, quoted};
-use crate::views::Views;
+use crate::views::{Views, resolved};
 use crate::{invalid, refuse, unsupported};
 
 #[derive(Debug)]
@@ -76,8 +76,11 @@ impl NewView {
     }
 
     async fn save(self, lake: &Lake, engine: &Engine) -> Result<()> {
-        let mut query = ast::Statement::Query(parse_query(&self.text)?);
-        relations::flatten(&mut query)?;
+        let namespace = vec![DEFAULT.to_owned()];
+        let mut query = resolved(&self.name, &self.text, &namespace)?;
+        let stars = Stars::find(&mut query, lake).await?;
+        stars.hold(&mut query)?;
+        let (mut query, stars) = (ast::Statement::Query(query), stars.to_property(&self.text));
         let views = Views::expand(&mut query, &BTreeSet::new(), (lake, &Scope::Latest)).await?;
         if self.may_replace && views.found.contains_key(&self.name) {
             return Err(invalid(format!("the view {:?} would read itself", self.name)));
@@ -85,9 +88,12 @@ impl NewView {
         Wanted::by(&mut query)?.load(lake, &Scope::Latest, engine).await?;
         let schema = json_as_text(engine.answer(engine.plan(query).await?)?.schema());
         let texts = [(OWN_DIALECT.to_owned(), self.text)].into_iter().chain(self.others).collect();
-        let query = SqlView { texts, catalog: None, namespace: vec![DEFAULT.to_owned()] };
-        let given =
-            |options: &mut TableOptions| self.settings.iter().for_each(|it| it.apply(options));
+        let query = SqlView { texts, catalog: None, namespace };
+        let given = |options: &mut TableOptions| {
+            self.settings.iter().for_each(|it| it.apply(options));
+            options.properties.remove(stars::PROPERTY);
+            options.properties.extend(stars.clone().map(|it| (stars::PROPERTY.to_owned(), it)));
+        };
         match lake.save_view(&self.name, (&schema, &query), given, self.may_replace).await {
             Err(Error::AlreadyExists(_)) if self.if_absent => Ok(()),
             saved => saved,

@@ -56,6 +56,7 @@ mod sort_keys;
 mod sorting;
 mod spill;
 mod stack;
+mod stars;
 mod statement;
 mod sum;
 mod tables;

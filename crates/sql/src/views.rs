@@ -4,17 +4,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use datafusion::sql::sqlparser::ast::{self, Query, SetExpr, TableFactor, VisitMut};
+use datafusion::sql::sqlparser::ast::{self, Query, TableFactor, VisitMut};
 use futures::future::{BoxFuture, try_join_all};
 use ledgerline::{Error, Lake, NamedView, Reason, Result, Target};
 use ledgerline_expr::language::check_size;
 use ledgerline_format::OWN_DIALECT;
 
-use crate::engine::{Engine, template};
+use crate::engine::Engine;
 use crate::relations::{each_table, lake_name, resolve, set_apart};
 use crate::stack::MOST_CONNECTIVES;
+use crate::stars::{self, Stars};
 use crate::statement::parse_query;
-use crate::tables::{Scope, Wanted, alias_of, quoted};
+use crate::tables::{Scope, Wanted, alias_of};
 use crate::{invalid, unsupported};
 
 const DEEPEST: usize = 32;
@@ -161,20 +162,20 @@ impl Finder<'_> {
     }
 }
 
-/// A view gives the columns that it was saved with, even if a `*` in it has come to mean more.
+/// A view gives the columns that it was saved with.
 fn query_of(view: &NamedView) -> Result<Box<Query>> {
     let (name, query) = (view.name(), view.query());
-    let mut subquery = parse_query(query.text(name, OWN_DIALECT)?)?;
-    set_apart(&mut *subquery, name);
-    resolve(&mut *subquery, &query.namespace)?;
-    let mut outer = template("SELECT 1 FROM t")?;
-    if let SetExpr::Select(select) = &mut *outer.body {
-        let column = |it: &ledgerline_format::Field| ast::Expr::Identifier(quoted(&it.name));
-        let columns = view.definition().fields.iter().map(column);
-        select.projection = columns.map(ast::SelectItem::UnnamedExpr).collect();
-        let alias = Some(alias_of(name));
-        select.from[0].relation =
-            TableFactor::Derived { lateral: false, subquery, alias, sample: None };
-    }
-    Ok(outer)
+    let text = query.text(name, OWN_DIALECT)?;
+    let mut subquery = resolved(name, text, &query.namespace)?;
+    Stars::of(view, text).hold(&mut subquery)?;
+    let (columns, alias) = (view.definition().fields.iter(), Some(alias_of(name)));
+    let from = TableFactor::Derived { lateral: false, subquery, alias, sample: None };
+    stars::select(columns.map(|it| &it.name), from)
+}
+
+/// A view's text, with the lake's name for each of its tables.
+pub fn resolved(view: &str, text: &str, namespace: &[String]) -> Result<Box<Query>> {
+    let mut query = parse_query(text)?;
+    set_apart(&mut *query, view);
+    resolve(&mut *query, namespace).map(|_| query)
 }

@@ -250,3 +250,17 @@ def test_tables_of_one_name_are_told_apart_by_their_namespaces(lake: ll.Lake) ->
         assert found(lake, "SELECT * FROM b.t") == [(it,) for it in left], statement
     lake.sql("ALTER TABLE a.t RENAME TO z; ALTER TABLE b.t RENAME TO default.z")
     assert lake.tables() == ["a.z", "t", "z"]
+
+
+def test_a_star_means_the_columns_that_it_meant(lake: ll.Lake) -> None:
+    lake.sql("""CREATE TABLE s AS SELECT 1 AS a, 2 AS b; CREATE TABLE r AS SELECT * FROM s;
+        CREATE VIEW named (x, y) AS SELECT * FROM s;
+        CREATE VIEW once AS SELECT * FROM r UNION SELECT z.* FROM s AS z;
+        CREATE VIEW doubled AS SELECT a * 2 AS a FROM s;
+        CREATE OR REPLACE TABLE s AS SELECT b, a, c FROM s, (VALUES (1), (2)) AS more (c)""")
+    assert found(lake, "SELECT DISTINCT x, y FROM named") == [(1, 2)]
+    assert found(lake, "SELECT * FROM once") == [(1, 2)]
+    lake.sql("ALTER TABLE s DROP COLUMN b")
+    assert found(lake, "SELECT * FROM doubled") == [(2,), (2,)]
+    with pytest.raises(ll.InvalidInputError, match="no longer fits"):
+        found(lake, "SELECT * FROM named")
