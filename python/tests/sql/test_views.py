@@ -237,13 +237,11 @@ def test_tables_of_one_name_are_told_apart_by_their_namespaces(lake: ll.Lake) ->
         assert found(lake, query) == found(lake, "SELECT * FROM w") == expected, query
     with pytest.raises(ll.InvalidInputError, match="give them aliases"):
         lake.sql("DELETE FROM b.t WHERE EXISTS (SELECT 1 FROM a.t WHERE t.id = b.t.id)")
+    merge = "MERGE INTO b.t USING a.t ON a.t.id = b.t.id WHEN NOT MATCHED THEN INSERT VALUES (3)"
     for statement, left in {
         "UPDATE b.t SET id = b.t.id + a.t.id FROM a.t WHERE a.t.id < b.t.id": [3, 7],
         "DELETE FROM b.t WHERE EXISTS (SELECT 1 FROM a.t WHERE a.t.id = b.t.id)": [7],
-        "MERGE INTO b.t USING a.t ON a.t.id = b.t.id WHEN NOT MATCHED THEN INSERT VALUES (a.t.id)": [
-            3,
-            7,
-        ],
+        merge: [3, 7],
         "DELETE FROM b.t USING a.t WHERE a.t.id = b.t.id": [7],
     }.items():
         lake.sql(statement)

@@ -23,7 +23,7 @@ def row(tag: int) -> list[dict[str, int]]:
 
 
 class Replacer(Director):
-    """Each replace moves the columns and copies every row, so no saved row may be lost or changed."""
+    """Each replace moves the columns and copies every row, so none may be lost or changed."""
 
     scene = "replace beside writers"
 
