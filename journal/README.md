@@ -127,6 +127,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [console.md](console.md): a page about a lake that opens only the tables on screen.
 - [health.md](health.md): reports in the bucket, a maintainer that cannot write one, and when a dead server stops being an alarm.
 - [relay-authentication.md](relay-authentication.md): how a writer tells a relay from whatever took its port, with no TLS and no handshake.
+- [views-and-replace.md](views-and-replace.md): a view as a table's log, a replace as one exact overwrite, and dbt.
 - [access.md](access.md): grants in the lake log, a lease that a revocation waits out, one gate to the catalog, and keys for one table.
 - [security.md](security.md): why servers open no imported file unless told to, and where secrets did leak.
 
