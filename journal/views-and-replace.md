@@ -31,7 +31,7 @@ In the Spark connector a replace with the same columns and settings stays an ove
 - Spark seemed to read a table before it loads it to replace it, which would lose an append between the two. An append before each of its requests was either copied, or refused the replace.
 - The wrapper of a change by key held its future twice, and a debug test overflowed its stack.
 
-[An attack](reviews/README.md) found two wrong answers in our SQL. The planner knows a table by the last part of its name, so `a.t.id = b.t.id` compared a column with itself, and a `DELETE` took every row.
+An attack found two wrong answers in our SQL. The planner knows a table by the last part of its name, so `a.t.id = b.t.id` compared a column with itself, and a `DELETE` took every row.
 And a `*` in a view was bound again at each read, so a list of names or a `UNION` could put values under other names. A property now has the columns that it meant.
 
 ## Where they meet other features
