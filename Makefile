@@ -275,7 +275,7 @@ check-backups: build
 		--faults kill_relay,freeze_relay,freeze_client,lost_replies,late_puts,refusals,lagging_listing,kill_node $(ARGS)
 
 check-veterans: build
-	.venv/bin/python -m testing.checks lake --nodes 3 --veterans 4 --twins 6 --maintainers 1 --retention 90 --freeze 10 --seconds 150 \
+	.venv/bin/python -m testing.checks lake --nodes 3 --veterans 4 --twins 6 --replacers 3 --maintainers 1 --retention 90 --freeze 10 --seconds 150 \
 		--faults kill_relay,freeze_relay,cut_off_relay,stop_server,freeze_client,lost_replies,late_puts,refusals,kill_node $(ARGS)
 
 check-gateway: build

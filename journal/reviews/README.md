@@ -73,3 +73,4 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [The catalog's bundles, buckets and changes of rows](bundles-and-position-deletes.md)
 - [Dated resolves, counts, and merges by the key index](resolves-and-merges-by-index.md)
 - [Closings, staged rows and overload, under faults](closings-staging-and-overload.md)
+- [Grants, by users of the catalog](grants.md)
