@@ -9,11 +9,12 @@ use std::sync::{Arc, Weak};
 
 use futures::future::try_join;
 use ledgerline_bucket::Hedging;
-use ledgerline_format::{Bookmark, Position, Result, Segment, layout};
+use ledgerline_format::{Action, Bookmark, Position, Record, Result, Segment, layout};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+use crate::read::{may_be_redescribed, redescribes};
 use crate::{Carried, Head, Log};
 
 /// What a process has claimed of one log.
@@ -33,6 +34,8 @@ struct Claim {
     parent: u64,
     /// The process, if the segment holds the next position.
     holder: Option<u64>,
+    /// Whether it is the first claim of a position that the chain holds, and changes no description.
+    is_routine: bool,
 }
 
 impl Claim {
@@ -53,6 +56,7 @@ impl Log {
             segment: Bookmark { position: segment.position, segment: segment.id },
             parent: segment.parent,
             holder: segment.holds.then_some(segment.by),
+            is_routine: follows && segment.records.iter().all(is_routine),
         };
     }
 
@@ -79,6 +83,41 @@ impl Log {
         };
         let (found, is_whole) = futures::join!(either, self.finds_nothing_lost(&head));
         Ok(found?.filter(|_| is_whole).map(|head| self.publish(head)))
+    }
+
+    /// As [`Self::look`], but the head is good only for the table's description, and so may lack a
+    /// claim that is under way. A writer that waited for that would just miss the next segment.
+    pub async fn look_to_describe(&self) -> Result<Arc<Head>> {
+        let may_pass = |(claim, head): &(Claim, Arc<Head>)| {
+            claim.is_routine
+                && claim.parent == head.state.segment
+                && head.state.table.exists()
+                && !may_be_redescribed(&head.state)
+        };
+        match self.held().filter(may_pass) {
+            Some((claim, head)) if self.has_no_rival(claim, &head).await => Ok(head),
+            _ => self.look().await,
+        }
+    }
+
+    /// Whether no other process had written after `head`, on which `claim` is built, before this call.
+    /// Its segment would lie in the claim's position or the next, and the chain holds both.
+    async fn has_no_rival(&self, claim: Claim, head: &Head) -> bool {
+        let is_clear = async |position| {
+            let is_own = |segment: Segment| Some(segment.by) == claim.holder;
+            self.segment(position, Hedging::Copies(2)).await.is_ok_and(|it| it.is_none_or(is_own))
+        };
+        let last = claim.segment.position;
+        let here = async {
+            tokio::select! {
+                biased;
+                Some(_) = self.confirmed(claim.chain, last) => true,
+                is_clear = is_clear(last) => is_clear,
+            }
+        };
+        futures::join!(here, is_clear(last + 1), self.finds_nothing_lost(head))
+            == (true, true, true)
+            && self.claims.last.lock().chain == claim.chain
     }
 
     /// The head once a claim is confirmed, and any later one that was there by now.
@@ -129,5 +168,15 @@ impl Log {
             Ok((look, bookmark)) => self.judge(&trail, look, bookmark).await.is_ok(),
             Err(_) => false,
         }
+    }
+}
+
+/// Whether a record leaves the name, the definition and the fence alone, if the queue before it does.
+fn is_routine(record: &Record) -> bool {
+    match record {
+        Record::Accepted { action: action @ Action::Change(_), .. } => !redescribes(action),
+        Record::Accepted { action, .. } => matches!(action, Action::Checkpoint(_)),
+        Record::Refused { .. } | Record::Note(_) => true,
+        Record::Proposal(_) | Record::Verdict(..) => false,
     }
 }

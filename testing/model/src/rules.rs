@@ -56,6 +56,12 @@ rules! {
         HoldOnConfirmedTip,
         /// A hold covers only the first claim of its position.
         HoldOneClaim,
+        /// A description passes only the first claim of a position that its process holds.
+        GlanceUnderHold,
+        /// It gets the position after that claim too.
+        GlanceAtNext,
+        /// It counts only if that process has begun no other chain meanwhile.
+        GlanceInOneChain,
     }
     R2 {
         /// The log accepts no new file that began before the fence.

@@ -6,7 +6,8 @@
 //! The defaults are `corvid`'s. Writers and relays start cold, and a writer opens each table by name.
 //! Settings: rate, reads, seconds, writers, relays, tables, exponent (of Zipf's law), multi (the share
 //! of transactions), parts (the most tables of one), kb (of each file), freeze (the hottest table's relay
-//! is frozen every so many seconds, and another starts in between), crash (1 kills it instead), seed.
+//! is frozen every so many seconds, and another starts in between), crash (1 kills it instead),
+//! own (1 gives each writer a credential of its own), seed.
 
 #![allow(clippy::unwrap_used, missing_docs)]
 
@@ -97,6 +98,9 @@ async fn main() {
     sleep(Duration::from_secs(5)).await;
 
     let writers = Vec::from_iter((0..setting("writers", 400.0) as usize).map(|_| world.newcomer()));
+    if setting("own", 0.0) == 0.0 {
+        writers.iter().for_each(|me| me.bucket.set(|faults| faults.credential = Some(1)));
+    }
     let counts = Arc::new(Mutex::new(BTreeMap::<_, u64>::new()));
     let counted = counts.clone();
     world.watch(move |verb, key| {

@@ -29,6 +29,7 @@ pub(crate) use head::NEAR;
 pub use head::{Head, Need};
 pub use locate::Limit;
 pub use names::{Description, check_name};
+pub(crate) use names::{may_be_redescribed, redescribes};
 pub use observed::Observed;
 pub use replay::{Replay, Run};
 pub use resolved::Patience;

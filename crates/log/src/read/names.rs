@@ -180,13 +180,18 @@ impl Logs {
 }
 
 /// Whether the queue holds anything that may be a rename, a drop or a new definition.
-pub(super) fn may_be_redescribed(state: &State) -> bool {
-    state.queue.iter().any(|entry| match &entry.action {
+pub(crate) fn may_be_redescribed(state: &State) -> bool {
+    state.queue.iter().any(|entry| redescribes(&entry.action))
+}
+
+/// Whether an action may be one of those.
+pub(crate) fn redescribes(action: &Action) -> bool {
+    match action {
         Action::Change(change) => {
             change.definition.is_some() || change.operation == Operation::Drop
         }
         action => matches!(action, Action::Nothing),
-    })
+    }
 }
 
 /// Fails unless a table may have this name.

@@ -23,17 +23,19 @@ const READERS_OPENS_WAITING: usize = 512;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Caller {
     Writer,
+    /// A writer that is opening a table. Its head is good only for the table's description.
+    Opener,
     Reader,
 }
 
 impl Caller {
     pub fn cause(self) -> Cause {
-        if self == Self::Writer { Cause::Own } else { Cause::Readers }
+        if self == Self::Reader { Cause::Readers } else { Cause::Own }
     }
 
     /// The least time between the beginnings of two looks at one log.
     fn gap(self) -> Duration {
-        Duration::from_millis(if self == Self::Writer { 5 } else { 30 })
+        Duration::from_millis(if self == Self::Reader { 30 } else { 5 })
     }
 }
 
@@ -67,7 +69,12 @@ impl Looks {
             return Ok(head);
         }
         let (key, log) = ((log.id(), caller), log.clone());
-        let look = async move { log.look().await };
+        let look = async move {
+            match caller {
+                Caller::Opener => log.look_to_describe().await,
+                Caller::Writer | Caller::Reader => log.look().await,
+            }
+        };
         Ok(self.looks.run(key, Until::ItBegins(caller.gap()), look).await?.0)
     }
 

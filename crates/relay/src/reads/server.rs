@@ -229,7 +229,7 @@ impl Reads {
 
     async fn describe(&self, table: TableId) -> Result<Description> {
         let _opening = self.rights.forecast.note_opening();
-        let (log, head) = self.look(table, Caller::Writer).await?;
+        let (log, head) = self.look(table, Caller::Opener).await?;
         self.logs.describe_by(&log, head).await
     }
 

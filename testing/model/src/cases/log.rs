@@ -3,10 +3,22 @@
 use super::{Case, Setup};
 use crate::log::Size;
 
-const ZOMBIES: Size =
-    Size { requests: &[1, 2], cleaners: 2, timeouts: 1, holds: false, has_reader: true };
-const HOLDERS: Size =
-    Size { requests: &[2, 3], cleaners: 1, timeouts: 1, holds: true, has_reader: false };
+const ZOMBIES: Size = Size {
+    requests: &[1, 2],
+    cleaners: 2,
+    timeouts: 1,
+    holds: false,
+    has_reader: true,
+    glances: false,
+};
+const HOLDERS: Size = Size {
+    requests: &[2, 3],
+    cleaners: 1,
+    timeouts: 1,
+    holds: true,
+    has_reader: false,
+    glances: false,
+};
 
 pub const CASES: &[Case] = &[
     Case {
@@ -33,6 +45,12 @@ pub const CASES: &[Case] = &[
             "a kept position stops a paused holder",
             "a kept position is blanked",
         ],
+    },
+    Case {
+        name: "log/glances",
+        is_short: true,
+        setup: Setup::Log(Size { requests: &[2, 2], glances: true, ..HOLDERS }),
+        branches: &["a glance passes a claim that won", "a kept position stops a glance"],
     },
     Case {
         name: "log/long",

@@ -18,6 +18,9 @@ impl Rule {
             | Self::StrayIsNotKept
             | Self::HoldOnConfirmedTip
             | Self::HoldOneClaim => ("log/holders", Saved),
+            Self::GlanceUnderHold | Self::GlanceAtNext | Self::GlanceInOneChain => {
+                ("log/glances", Fresh)
+            }
             Self::BlankUnderFloor => ("log/holders", Kept),
             Self::FloorAfterEnd => ("log/zombies", Fresh),
             Self::FloorBeforeDelete

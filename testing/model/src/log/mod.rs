@@ -5,9 +5,11 @@
 //! A segment stands for its whole chain, which does the work of the ids that link real segments.
 
 mod cleaner;
+mod glance;
 mod process;
 
 use self::cleaner::Floor;
+use self::glance::Glancer;
 use self::process::Process;
 use crate::rules::Rules;
 use crate::search::{Promise, Protocol, Remarks};
@@ -35,6 +37,8 @@ pub struct Size {
     pub holds: bool,
     /// Whether the first process also reads, again and again.
     pub has_reader: bool,
+    /// Whether it describes the table while a claim of its own is under way.
+    pub glances: bool,
 }
 
 pub struct Log {
@@ -50,6 +54,7 @@ pub struct World {
     late_puts: Vec<Chain>,
     timeouts: u8,
     processes: Vec<Process>,
+    glancer: Glancer,
     /// The floor that each cleaner is about to publish, and its number.
     cleaners: Vec<Option<(usize, Floor)>>,
     /// One bit for each position that a delete may be on its way to.
@@ -69,8 +74,14 @@ pub enum Step {
     Put(usize),
     PutAndTimeOut(usize),
     ReadFloor(usize),
+    BeginGlance,
+    /// Gets the position of the claim, or with 1 the next.
+    Glance(usize),
     LatePutLands(usize),
-    PlanFloor { cleaner: usize, position: usize },
+    PlanFloor {
+        cleaner: usize,
+        position: usize,
+    },
     PlanPurge(usize),
     PublishFloor(usize),
     DeleteLands(usize),
@@ -130,6 +141,7 @@ impl Protocol for Log {
         let mut steps = Vec::new();
         (0..world.processes.len()).for_each(|at| self.process_steps(world, at, &mut steps));
         (0..world.cleaners.len()).for_each(|at| self.cleaner_steps(world, at, &mut steps));
+        self.glance_steps(world, &mut steps);
         steps.extend((0..world.late_puts.len()).map(Step::LatePutLands));
         let doomed = (1..=world.segments.len()).filter(|at| world.doomed & 1 << at != 0);
         steps.extend(doomed.map(Step::DeleteLands));
@@ -145,6 +157,8 @@ impl Protocol for Log {
             Step::Put(at) => self.put(world, at, remarks),
             Step::PutAndTimeOut(at) => self.time_out(world, at),
             Step::ReadFloor(at) => self.read_floor(world, at, remarks),
+            Step::BeginGlance => self.begin_glance(world),
+            Step::Glance(offset) => self.glance(world, offset, remarks),
             Step::LatePutLands(index) => {
                 let segment = world.late_puts.remove(index);
                 let has_won = world.put_if_absent(&segment, remarks);

@@ -1,5 +1,6 @@
 //! A process that follows the log, writes to it, and answers from what it has confirmed.
 
+use super::glance::Lingers;
 use super::{Chain, Floor, Link, Log, Step, World};
 use crate::rules::Rule;
 use crate::search::{Promise, Remarks};
@@ -93,6 +94,7 @@ impl Log {
 
     pub(super) fn put(&self, world: &mut World, at: usize, remarks: &mut Remarks) {
         let (_, segment) = world.processes[at].next_segment(at);
+        self.note_claim(world, at, &segment, Lingers::No);
         let (has_won, floor) = (world.put_if_absent(&segment, remarks), world.floor());
         let process = &mut world.processes[at];
         let is_held = match std::mem::take(&mut process.hold) {
@@ -116,8 +118,11 @@ impl Log {
     }
 
     pub(super) fn time_out(&self, world: &mut World, at: usize) {
+        let (_, segment) = world.processes[at].next_segment(at);
+        let is_held = world.processes[at].hold == Hold::Confirmed;
+        self.note_claim(world, at, &segment, if is_held { Lingers::Held } else { Lingers::Unheld });
         let process = &mut world.processes[at];
-        world.late_puts.push(process.next_segment(at).1);
+        world.late_puts.push(segment);
         world.late_puts.sort();
         world.timeouts += 1;
         process.has_timed_out = true;

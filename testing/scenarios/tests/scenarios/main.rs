@@ -7,6 +7,7 @@ mod commits;
 mod coordinators;
 mod crowded;
 mod crowds;
+mod describing;
 mod failover;
 mod first_versions;
 mod full_links;
