@@ -7,7 +7,8 @@
 //! Settings: rate, reads, seconds, writers, relays, tables, exponent (of Zipf's law), multi (the share
 //! of transactions), parts (the most tables of one), kb (of each file), freeze (the hottest table's relay
 //! is frozen every so many seconds, and another starts in between), crash (1 kills it instead),
-//! own (1 gives each writer a credential of its own), seed.
+//! own (1 gives each writer a credential of its own), stall (the store stands still for so many ms, once,
+//! which ends the count of requests), seed.
 
 #![allow(clippy::unwrap_used, missing_docs)]
 
@@ -75,6 +76,9 @@ async fn write(me: Process, tables: Arc<Tables>) -> Vec<(&'static str, f64)> {
         let edits = edits.map(async |it| with_rows(&me, edit(it, me.staged(it).await)).await);
         me.writer.commit(join_all(edits).await).await.unwrap();
         let classes: &[_] = match count {
+            1 if new.is_empty() && setting("stall", 0.0) > 0.0 && (6.0..11.0).contains(&due) => {
+                &["append", "warm", "after"]
+            }
             1 if new.is_empty() => &["append", "warm"],
             1 => &["append", "first"],
             _ => &["multi"],
@@ -115,10 +119,17 @@ async fn main() {
         let name = format!("t{}", tables.pick(&env));
         world.newcomer().writer.view_named(&name, Target::Latest).await.unwrap();
     };
+    let stall = async {
+        sleep(Duration::from_secs(5)).await;
+        if setting("stall", 0.0) > 0.0 {
+            world.freeze(Duration::from_millis(setting("stall", 0.0) as u64)).await;
+        }
+    };
     let (waits, ..) = tokio::join!(
         join_all(writers.into_iter().map(|me| tokio::spawn(write(me, tables.clone())))),
         join_all((0..(setting("reads", 0.0) * seconds) as usize).map(read)),
         strike_relays(&world, &owner, tables.0[0].0, Instant::now()),
+        stall,
     );
     let waits = Vec::from_iter(waits.into_iter().flat_map(Result::unwrap));
     let commits = waits.iter().filter(|(class, _)| ["append", "multi"].contains(class)).count();
