@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join};
+use ledgerline_bucket::Hedging;
 use ledgerline_format::{Error, LogId, Result};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -87,6 +88,9 @@ impl Relay {
         let (rights, log) = (&self.rights, proof.log);
         let has_nonce = rights.check_nonces(&proof.nonces);
         let will_write = has_nonce.is_ok() && self.will_write(&proof);
+        // A new process has waited for the roster too, so its first commit is the slowest of all.
+        let hedging =
+            if proof.intent == Intent::Perhaps { Hedging::Copies(2) } else { Hedging::Prompt };
         let judge = async {
             Ok::<_, Error>(match (proof.evidence, has_nonce) {
                 (Evidence::Voucher(_), Err(refusal)) => Err(*refusal),
@@ -94,7 +98,7 @@ impl Relay {
                     let right = Right::to_write(log, &voucher);
                     let refusal = match rights.vouchers.left(right) {
                         left if left >= RENEWED_WITH => None,
-                        _ if will_write => rights.vouchers.check(right, &voucher).await?,
+                        _ if will_write => rights.vouchers.check(right, &voucher, hedging).await?,
                         _ => Some(Reply::Ready),
                     };
                     refusal.map_or(Ok(Instant::now() + rights.vouchers.left(right)), Err)

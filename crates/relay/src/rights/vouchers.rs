@@ -150,9 +150,10 @@ impl Vouchers {
     /// renewed in the background.
     pub async fn check_reader(&self, log: LogId, voucher: &Voucher) -> Result<Option<Reply>> {
         let right = Right::to_read(log, voucher);
+        let check = || self.check(right, voucher, Hedging::Prompt);
         match self.left(right) {
-            Duration::ZERO => return Box::pin(self.check(right, voucher)).await,
-            left if left < RENEWED_WITH => drop(self.check(right, voucher).now_or_never()),
+            Duration::ZERO => return Box::pin(check()).await,
+            left if left < RENEWED_WITH => drop(check().now_or_never()),
             _ => {}
         }
         Ok(None)
@@ -164,13 +165,15 @@ impl Vouchers {
         &self,
         right @ Right(_, access, log): Right,
         voucher: &Voucher,
+        hedging: Hedging,
     ) -> Result<Option<Reply>> {
         let errand = voucher.errand(&self.shared.me, log);
         if errand.access != access || self.is_off.load(Relaxed) {
             return Ok(Some(Reply::Foreign));
         }
         let send = || {
-            let work = self.shared.clone().send(right, errand.clone(), voucher.request.clone());
+            let (errand, request) = (errand.clone(), voucher.request.clone());
+            let work = self.shared.clone().send(right, errand, request, hedging);
             self.checks.run(right, Until::ItEnds, work)
         };
         let redemption = match send().await? {
@@ -200,10 +203,11 @@ impl Shared {
         right: Right,
         errand: Errand,
         request: String,
+        hedging: Hedging,
     ) -> Result<Redemption> {
         let _turn = self.turns[errand.access as usize].acquire().await;
         let sent = Instant::now();
-        let redeem = || self.objects.redeem(&errand, &request, Hedging::Prompt);
+        let redeem = || self.objects.redeem(&errand, &request, hedging);
         // The caller has the same ways on as after a refusal.
         let lapses = &self.lapses[errand.access as usize];
         let redemption = lapses.bound((right.2, Some(right.0)), redeem).await;
