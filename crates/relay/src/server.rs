@@ -10,7 +10,7 @@ use ledgerline_commit::{Delivery, Options, Route, Writer};
 use ledgerline_format::{Answer, Error, LogId, Request, Result, Time, Transaction, Write, codec};
 use ledgerline_log::Logs;
 
-use super::admission::{Admission, Demand, Entry, Need, Priority};
+use super::admission::{Admission, Demand, Entry};
 use super::calls::REFUSAL;
 use super::closer::Closer;
 use super::intake::Intake;
@@ -59,6 +59,10 @@ fn refusal(error: Error) -> Reply {
 
 fn encoded_refusal(error: Error) -> Bytes {
     codec::encode(&refusal(error))
+}
+
+fn not_for_all() -> Reply {
+    Reply::Failed("a reader may only have a time closed, read, or prove a right".to_owned())
 }
 
 /// A call that has been taken in.
@@ -131,18 +135,12 @@ impl Relay {
         &self,
         caller: CallerKey,
         packed: &[u8],
-    ) -> Result<Entry, Box<Reply>> {
-        let call = codec::decode_within::<Call>(packed, LARGEST_READERS_CALL as u64);
-        if let Ok((call, _)) = &call
-            && call.is_open_to_all()
-        {
-            self.answer_from_memory(caller, call).map_or(Ok(()), Err)?;
-        }
-        let demand = match call {
-            Ok((call, _)) if call.is_open_to_all() => call.demand(packed.len()),
-            _ => Demand { priority: Priority::Read, room: Need::Nothing, patience: Some(REFUSAL) },
-        };
-        Ok(self.enter(demand, packed).ok_or_else(|| self.full())?)
+    ) -> Result<(Box<Call>, Entry), Box<Reply>> {
+        let call = codec::decode_within::<Call>(packed, LARGEST_READERS_CALL as u64).ok();
+        let (call, _) = call.filter(|(call, _)| call.is_open_to_all()).ok_or_else(not_for_all)?;
+        self.answer_from_memory(caller, &call).map_or(Ok(()), Err)?;
+        let entry = self.enter(call.demand(packed.len()), packed).ok_or_else(|| self.full())?;
+        Ok((Box::new(call), entry))
     }
 
     fn enter(&self, demand: Demand, call: &[u8]) -> Option<Entry> {
@@ -205,37 +203,29 @@ impl Relay {
     /// The same for a call that needs no grant: a reader's, or a writer's proof.
     pub async fn serve_reader(&self, call: &[u8]) -> Bytes {
         match self.admit_reader(None, call) {
-            Ok(entry) => self.work_for_reader(entry, None, call).await,
+            Ok(admitted) => self.work_for_reader(admitted, None).await,
             Err(reply) => codec::encode(&*reply),
         }
     }
 
     pub(crate) async fn work_for_reader(
         &self,
-        mut entry: Entry,
+        (call, mut entry): (Box<Call>, Entry),
         caller: CallerKey,
-        call: &[u8],
     ) -> Bytes {
-        match entry.take_turn().await {
-            true => entry.end(self.serve_anyone(caller, call).await),
-            false => codec::encode(&self.full()),
+        if !entry.take_turn().await {
+            return codec::encode(&self.full());
         }
+        entry.end(self.answer_anyone(caller, *call).await.unwrap_or_else(encoded_refusal))
     }
 
-    async fn serve_anyone(&self, caller: CallerKey, call: &[u8]) -> Bytes {
-        let call = codec::decode_within(call, LARGEST_READERS_CALL as u64).map(|(call, _)| call);
-        self.answer_anyone(caller, call.ok()).await.unwrap_or_else(encoded_refusal)
-    }
-
-    async fn answer_anyone(&self, caller: CallerKey, call: Option<Call>) -> Result<Bytes> {
+    async fn answer_anyone(&self, caller: CallerKey, call: Call) -> Result<Bytes> {
         Ok(codec::encode(&match call {
-            Some(Call::Close(log, time)) => Box::pin(self.close(log, time)).await,
-            Some(Call::Read(read)) => return self.reads.answer(read).await,
-            Some(Call::Prove(proof)) => Box::pin(self.grant(caller, proof)).await?,
-            Some(Call::Debut(nonces)) => self.note_debut(&nonces),
-            _ => Reply::Failed(
-                "a reader may only have a time closed, read, or prove a right".to_owned(),
-            ),
+            Call::Close(log, time) => Box::pin(self.close(log, time)).await,
+            Call::Read(read) => return self.reads.answer(read).await,
+            Call::Prove(proof) => Box::pin(self.grant(caller, proof)).await?,
+            Call::Debut(nonces) => self.note_debut(&nonces),
+            _ => not_for_all(),
         }))
     }
 
@@ -262,7 +252,7 @@ impl Relay {
             }
             Call::Ask { .. } => Reply::Ready,
             Call::Close(..) | Call::Read(_) | Call::Prove(_) | Call::Debut(_) => {
-                return self.answer_anyone(None, Some(call)).await;
+                return self.answer_anyone(None, call).await;
             }
             Call::Stage(table, files) => match self.staged.hold(table, files) {
                 true => Reply::Ready,

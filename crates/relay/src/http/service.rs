@@ -187,13 +187,13 @@ impl Caller {
 
     async fn readers_call(&self, call: Bytes) -> Option<Bytes> {
         let key = Some(self.key);
-        let entry = match self.service.relay.admit_reader(key, &call) {
-            Ok(entry) => entry,
+        let admitted = match self.service.relay.admit_reader(key, &call) {
+            Ok(admitted) => admitted,
             Err(reply) => return Some(self.decline(*reply)),
         };
-        let reply = self.work(move |service| async move {
-            service.relay.work_for_reader(entry, key, &call).await
-        });
+        drop(call);
+        let reply = self
+            .work(move |service| async move { service.relay.work_for_reader(admitted, key).await });
         reply.await
     }
 
