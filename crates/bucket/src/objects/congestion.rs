@@ -18,7 +18,8 @@ const SLOW_PUTS: usize = 8;
 const LATEST: Duration = Duration::from_millis(200);
 /// It lasts for this long after the last slow put, beyond the time of another.
 const LASTS: Duration = Duration::from_secs(1);
-/// Copies that go at once would fill the link again, so there are none for this much longer.
+/// Copies that go at once would fill the link again, so there are none for this much longer. But all
+/// the puts that one stall held up are no sign of that: one that began after them must be slow too.
 const AFTERMATH: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Default)]
@@ -28,12 +29,22 @@ pub(super) struct Congestion(Mutex<State>);
 struct State {
     /// How long each took, and its bytes.
     puts: VecDeque<(Duration, u64)>,
-    /// The slow ones' mean time, and until when that counts.
-    found: Option<(Duration, Instant)>,
+    spell: Option<Spell>,
     no_copies_until: Option<Instant>,
     bytes_put: u64,
     /// Sums over the latest puts, of their bytes and of those times their seconds, as of the last.
     latest: Option<(f64, f64, Instant)>,
+}
+
+/// A time of slow puts, with no pause as long as [`AFTERMATH`].
+#[derive(Clone, Copy, Debug)]
+struct Spell {
+    found: Instant,
+    /// The slow ones' mean time, and until when that counts.
+    mean: Duration,
+    until: Instant,
+    /// Whether a put that began after it was found has been slow.
+    has_lasted: bool,
 }
 
 impl Congestion {
@@ -44,7 +55,7 @@ impl Congestion {
         if bytes > MEDIUM_BYTES {
             return;
         }
-        let State { puts, found, latest, .. } = &mut *self.0.lock();
+        let State { puts, spell, latest, .. } = &mut *self.0.lock();
         let (all, timed) = latest.map_or((0.0, 0.0), faded);
         let weight = bytes as f64;
         *latest = Some((all + weight, timed + weight * took.as_secs_f64(), Instant::now()));
@@ -58,8 +69,11 @@ impl Congestion {
         if slow_bytes * 2 >= puts.iter().map(|(_, bytes)| bytes).sum() {
             let shares =
                 slow().map(|(took, bytes)| took.mul_f64(*bytes as f64 / slow_bytes as f64));
-            let mean = shares.sum();
-            *found = Some((mean, Instant::now() + mean + LASTS));
+            let (mean, now) = (shares.sum(), Instant::now());
+            let earlier = spell.filter(|it| it.until.elapsed() < AFTERMATH);
+            let found = earlier.map_or(now, |it| it.found);
+            let has_lasted = earlier.is_some_and(|it| it.has_lasted) || now - found >= took;
+            *spell = Some(Spell { found, mean, until: now + mean + LASTS, has_lasted });
         }
     }
 }
@@ -83,7 +97,7 @@ impl Objects {
 
     /// How long this handle's puts are taking, if most are slow.
     pub fn congestion(&self) -> Option<Duration> {
-        let (mean, until) = self.congestion.0.lock().found?;
+        let Spell { mean, until, .. } = self.congestion.0.lock().spell?;
         (Instant::now() < until).then_some(mean)
     }
 
@@ -97,6 +111,7 @@ impl Objects {
     }
 
     pub(super) fn was_lately_congested(&self) -> bool {
-        self.congestion.0.lock().found.is_some_and(|(_, until)| until.elapsed() < AFTERMATH)
+        let aftermath = |it: Spell| if it.has_lasted { AFTERMATH } else { Duration::ZERO };
+        self.congestion.0.lock().spell.is_some_and(|it| Instant::now() < it.until + aftermath(it))
     }
 }
