@@ -216,7 +216,7 @@ impl Admission {
         loop {
             let is_limited = self.0.state.lock().budget.is_limited();
             sleep(if is_limited { TICK } else { PROBE_EVERY }).await;
-            if is_limited {
+            if self.0.state.lock().budget.is_binding() {
                 self.0.objects.send_no_copies(THRIFT);
             }
             self.0.state.lock().end_what_has_lapsed();

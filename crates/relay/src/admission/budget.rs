@@ -18,6 +18,9 @@ const LEAST_BYTES: f64 = 192e3;
 const MEMORIES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
 /// A get or a put is late after twice its usual time, and this much more.
 const SLACK: Times = [Duration::from_millis(100), Duration::from_millis(300)];
+/// A queue makes every request late, where a machine that is held up now and then makes only some.
+/// So nothing is cut until so many looks in a row have been late. One slow probe gives two or three.
+const LATE_LOOKS: u32 = 4;
 /// The usual times at first, and how fast they may rise from one look to the next.
 const FIRST_GUESS: Times = [Duration::from_millis(30), Duration::from_millis(60)];
 const USUAL_RISES_BY: f64 = 1.02;
@@ -50,7 +53,8 @@ pub(super) struct Budget {
     rates: ([f64; 2], Instant),
     /// With nothing in their way.
     usual: Times,
-    was_late: bool,
+    /// How many looks in a row have found it late.
+    late_looks: u32,
 }
 
 #[derive(Debug)]
@@ -80,11 +84,17 @@ struct Experiment {
 impl Budget {
     pub fn new() -> Self {
         let rates = ([0.0; 2], Instant::now());
-        Self { limit: None, rates, usual: FIRST_GUESS, was_late: false }
+        Self { limit: None, rates, usual: FIRST_GUESS, late_looks: 0 }
     }
 
     pub fn is_limited(&self) -> bool {
         self.limit.is_some()
+    }
+
+    /// Whether it is being cut, or holds calls back. A budget outlasts that by seconds, and may have
+    /// come of one slow request.
+    pub fn is_binding(&self) -> bool {
+        self.limit.as_ref().is_some_and(|it| it.experiment.is_some() || it.held_back.is_some())
     }
 
     /// Whether a call may begin beside so many bytes, whatever its own size. `is_pressing` says that a
@@ -121,7 +131,7 @@ impl Budget {
         if is_at_rest {
             // An overload that is just beginning must not pass for the usual.
             self.usual = [0, 1].map(|at| usual[at].min(self.usual[at].mul_f64(USUAL_RISES_BY)));
-            self.was_late = false;
+            self.late_looks = 0;
         }
         is_at_rest
     }
@@ -134,8 +144,9 @@ impl Budget {
             *usual = (*usual).min((*usual * 3 + took) / 4);
         }
         let is_late = lateness > 1.0;
+        self.late_looks = if is_late { self.late_looks.saturating_add(1) } else { 0 };
         // One may be late by chance.
-        let is_late_again = std::mem::replace(&mut self.was_late, is_late) && is_late;
+        let (is_late_again, is_queue) = (self.late_looks > 1, self.late_looks >= LATE_LOOKS);
         let Some(limit) = &mut self.limit else {
             let bytes = (rate * FIRST_SPAN).max(in_progress as f64);
             self.limit = (is_late_again && rate >= LEAST_RATE).then(|| Limit::new(bytes, GROWTH));
@@ -148,7 +159,9 @@ impl Budget {
         if !is_late {
             limit.experiment = None;
             self.limit.take_if(|limit| now - limit.last_reached > LIFTED_AFTER);
-        } else if let Some(bytes) = limit.cut(rate, lateness, took[0].max(took[1]), in_progress) {
+        } else if is_queue
+            && let Some(bytes) = limit.cut(rate, lateness, took[0].max(took[1]), in_progress)
+        {
             self.usual = [0, 1].map(|at| self.usual[at].max(took[at]));
             // To lift it at once would send the whole backlog over the link, if the verdict is wrong.
             *limit = Limit::new(bytes, QUICK_GROWTH);

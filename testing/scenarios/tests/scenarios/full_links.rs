@@ -1,13 +1,15 @@
 //! A relay whose network link is full.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use ledgerline_bucket::testing::Profile;
+use ledgerline_bucket::testing::{Profile, Verb};
 use ledgerline_kit::World;
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
+use parking_lot::Mutex;
 
 use crate::at_most;
 use crate::load::{Load, Mix, SECOND, at_rate};
@@ -81,6 +83,29 @@ fn a_store_that_has_become_slower_does_not_pass_for_a_full_link() {
         load.keeps_up(HEAVY, SECOND * 10, SECOND * 5).await?;
         load.keeps_up(HEAVY, SECOND * 2, SECOND / 2 + slower * 6).await?;
         at_most(0, load.strays(), "writers raced the relay")
+    });
+}
+
+/// One that went without for seconds would double the tail of every commit meanwhile.
+#[test]
+fn a_relay_soon_sends_copies_again_after_one_stall_of_the_store() {
+    crate::meets_its_limit_on(1..7, async |seed| {
+        let mix = Mix { tables: 8, ..APPENDS };
+        let load = Load::start(World::new(Profile::S3, seed), &["a"], mix).await;
+        load.offer(300.0, SECOND * 3).await;
+        let stall = [SECOND / 5, SECOND / 2][seed as usize % 2];
+        tokio::join!(load.world.freeze(stall), load.offer(300.0, SECOND * 5 / 2));
+        let puts = Arc::new(Mutex::new(Vec::new()));
+        let seen = puts.clone();
+        load.world.watch(move |verb, key| {
+            seen.lock()
+                .extend((verb == Verb::Create && key.contains("/log/")).then(|| key.to_owned()));
+        });
+        load.offer(300.0, SECOND * 2).await;
+        let puts = puts.lock();
+        let segments = BTreeSet::from_iter(puts.iter()).len();
+        let few = || format!("{} puts of {segments} segments", puts.len());
+        (puts.len() * 2 > segments * 3).then_some(()).ok_or_else(few)
     });
 }
 
