@@ -81,6 +81,14 @@ struct Experiment {
     settled: Option<Instant>,
 }
 
+/// An experiment that has brought no relief.
+struct Vain {
+    /// The budget that its cuts began from.
+    bytes: f64,
+    /// Whether even the least budget has not lowered the traffic.
+    is_unclear: bool,
+}
+
 impl Budget {
     pub fn new() -> Self {
         let rates = ([0.0; 2], Instant::now());
@@ -143,7 +151,7 @@ impl Budget {
         for (usual, took) in self.usual.iter_mut().zip(took).filter(|(_, took)| !took.is_zero()) {
             *usual = (*usual).min((*usual * 3 + took) / 4);
         }
-        let is_late = lateness > 1.0;
+        let (is_late, is_get_late) = (lateness > 1.0, took[0] > self.late_after());
         self.late_looks = if is_late { self.late_looks.saturating_add(1) } else { 0 };
         // One may be late by chance.
         let (is_late_again, is_queue) = (self.late_looks > 1, self.late_looks >= LATE_LOOKS);
@@ -159,12 +167,21 @@ impl Budget {
         if !is_late {
             limit.experiment = None;
             self.limit.take_if(|limit| now - limit.last_reached > LIFTED_AFTER);
-        } else if is_queue
-            && let Some(bytes) = limit.cut(rate, lateness, took[0].max(took[1]), in_progress)
-        {
-            self.usual = [0, 1].map(|at| self.usual[at].max(took[at]));
-            // To lift it at once would send the whole backlog over the link, if the verdict is wrong.
-            *limit = Limit::new(bytes, QUICK_GROWTH);
+        } else if is_queue {
+            match limit.cut(rate, lateness, took[0].max(took[1]), in_progress) {
+                None => {}
+                // The link may still be full, so it bears with today's delay and with little more.
+                Some(Vain { is_unclear: true, .. }) if !is_get_late => {
+                    let borne = |at: usize| took[at].div_f64(RELIEF).saturating_sub(SLACK[at]) / 2;
+                    self.usual = [0, 1].map(|at| self.usual[at].max(borne(at)));
+                    *limit = Limit::new(LEAST_BYTES, QUICK_GROWTH);
+                }
+                Some(Vain { bytes, .. }) => {
+                    self.usual = [0, 1].map(|at| self.usual[at].max(took[at]));
+                    // To lift it at once would send the whole backlog over the link, if the verdict is wrong.
+                    *limit = Limit::new(bytes, QUICK_GROWTH);
+                }
+            }
         }
     }
 
@@ -185,9 +202,8 @@ impl Limit {
         Self { bytes, growth, last_reached: Instant::now(), held_back: None, experiment: None }
     }
 
-    /// Cuts it again once the last cut has shown its effect. If cuts have proved to be in vain, gives
-    /// the budget that they began from.
-    fn cut(&mut self, rate: f64, lateness: f64, took: Duration, in_progress: u64) -> Option<f64> {
+    /// Cuts it again once the last cut has shown its effect, unless cuts have brought no relief.
+    fn cut(&mut self, rate: f64, lateness: f64, took: Duration, in_progress: u64) -> Option<Vain> {
         let (now, bytes) = (Instant::now(), self.bytes);
         let begin = Experiment { began: now, bytes, rate, lateness, cuts: 0, settled: None };
         let experiment = self.experiment.get_or_insert(begin);
@@ -199,12 +215,12 @@ impl Limit {
             experiment.settled.filter(|since| now - *since >= took)?;
         }
         if experiment.cuts >= CUTS {
-            let is_deep =
-                rate < experiment.rate / 2.0 || now - experiment.began > LONGEST_EXPERIMENT;
+            let is_deep = rate < experiment.rate / 2.0;
             if lateness < experiment.lateness * RELIEF {
                 *experiment = Experiment { rate: experiment.rate, ..begin };
-            } else if is_deep {
-                return Some(experiment.bytes);
+            } else if is_deep || now - experiment.began > LONGEST_EXPERIMENT {
+                let is_unclear = bytes <= LEAST_BYTES && rate > experiment.rate * RELIEF;
+                return Some(Vain { bytes: experiment.bytes, is_unclear });
             }
         }
         let cut = if experiment.cuts == 0 { FIRST_CUT.min(1.0 / lateness).max(CUT) } else { CUT };
