@@ -179,6 +179,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [one-snapshot.md](one-snapshot.md): a statement reads its sources once, and stays ahead of later writes if they change.
 - [one-place.md](one-place.md): a transaction that yields or goes by a count has one place in the order.
 - [reads-in-turn.md](reads-in-turn.md): a transaction that reads tables in turn.
+- [opening-beside-a-claim.md](opening-beside-a-claim.md): why a first commit always missed the next segment, and a look that does not wait for it.
 - [relay-rights.md](relay-rights.md): rights to single tables through a relay, by one signed request in place of five proofs.
 - [connects-consumer-group.md](connects-consumer-group.md): what Connect keeps in its consumer group, and what in its tables.
 - [connects-start.md](connects-start.md): why Connect's start is a setting, and what a task does when its group is gone.

@@ -54,6 +54,25 @@ The parts were added one after another, and each figure is from the build before
 - **That a relay which receives little has a narrow link.** Its link may be full of copies. The trial now also counts the bytes that it has put.
 - **That the usual time can be read off an idle relay.** It rose with the first 300 ms of a flood of reads, which then did not look late.
 
+## One stall is no overload
+
+**Problem.** With this rule, `corvid`'s warm appends had a p99 of 177 to 432 ms on a busy host, where they had had 136 to 206. On a quiet host it was 134 to 162, so we first blamed the host alone.
+But the slow calls came in runs of some seconds, and four runs that shared one machine had smaller bills the slower they were. The relays had stopped sending copies.
+
+- One slow probe counted as two late looks, and so made a budget. That held no call back, but it lasted 5 s, and a relay with a budget sent no copies. Copies now stop only while the budget is being cut or holds calls back, and it is cut only after four late looks.
+- A stall of over 400 ms made every put under way slow, which passed for a full link, and copies stayed few for 20 s. Now a put that began afterwards must be slow too.
+
+This is the p99 of `corvid`'s warm appends in the five seconds from one second after a stall, from `examples/bill.rs` with `kb=23 seconds=20 stall=MS`, on three seeds. With no stall it is 130 to 147.
+
+| The store stands still for | Before | With the second change, and no copies only while requests are late or calls wait | As built |
+|---|---|---|---|
+| 200 ms | 252, 289, 215 | 137, 218, 132 | 140, 115, 115 |
+| 500 ms | 253, 232, 264 | 149, 183, 141 | 156, 139, 206 |
+
+The test of readers who fill a link then failed on one seed, by a fault that chance had hidden. The readers filled it even at the least budget, so the cuts brought no relief and were undone. The budget grew eightfold, and commits took over 3 s.
+If the least budget has not lowered the traffic and only puts are late, the relay now grows it from there, and bears with little more delay than it has.
+Without the condition on puts, a store that had become slower just as readers came was taken for such a link, and 15 to 235 of 1,500 reads were held up.
+
 ## The coordinator's turns
 
 They remain, since they bound the work of ordering transactions and not bytes. Two faults of theirs were mended.

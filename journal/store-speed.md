@@ -182,3 +182,19 @@ Under `tenfold-lake` at 2,000 commits a second, on a quiet machine, five nodes t
 
 I had guessed at wake-ups, and planned to have the threads work in ticks. But futexes and `epoll` are only 7% there. No function has over 5%, and the largest are copies, the allocator and MD5.
 By crate, in a local profile, the request threads spend 11% in tokio, 10% in the allocator, 6% in s3s and 4% in each of the router, the links and the server. So nothing here is worth more than a few percent, and the way to a cheaper commit is fewer requests.
+
+### Threads, naps and huge pages
+
+Call graphs showed no one culprit either: s3s's parsing and signature are under a tenth. The same code is many times slower here than in a loop, which points to cold caches, since each request passes through six or seven wake-ups.
+So we tried what should keep them warm. The variants of `corvid` ran side by side for 14 s, three or four on one machine of 32 cores, and each row is one run.
+
+| | The store's cores | Those of the run beside it, unchanged |
+|---|--:|--:|
+| One request thread for each node, with no stealing of work | 2.42 | 3.18 |
+| The same, which naps for 0.5 ms before it waits | 2.32 | 3.18 |
+| Two threads | 2.66 | 2.81 |
+| Four that nap | 3.02 | 2.81 |
+| The program's code on huge pages | 2.83 | 2.81 |
+
+Under `tenfold-lake` one thread that naps took 5.6 cores where four took 7.1, but appends' p99 was 420 ms and not 307, in one run each. Such a thread is busy most of the time, and hashes large bodies itself. **None of these was kept.**
+A thread for each core, each with connections and links of its own, might have the gain without the limit. A build with one codegen unit and thin LTO had not ended after nine minutes, and so was not timed.
