@@ -48,7 +48,7 @@ pub use end::check_reaches;
 pub use failures::Failures;
 pub use lake::{vacuum_lake, vacuum_lake_log};
 pub use late_copies::withdraw_late_copies;
-pub use pins::{pin, pin_named, pins, unpin, view_of_pin};
+pub use pins::{pin, pin_named, pins, unpin, unpin_where, view_of_pin};
 pub use subscribers::copy_places;
 pub use table::vacuum_table;
 pub use upgrade::{UPGRADE_NOTICE, UpgradeOptions, UpgradeReport, upgrade};

@@ -118,8 +118,14 @@ async fn pin_until(
 
 /// Releases a pin. Later cleanup deletes what only it held.
 pub async fn unpin(writer: &Writer, name: &str) -> Result<()> {
+    unpin_where(writer, name, None).await
+}
+
+/// The same, but if an id is given, not another pin that has taken the name.
+pub async fn unpin_where(writer: &Writer, name: &str, id: Option<u64>) -> Result<()> {
     let lake = writer.logs().lake().refresh().await?;
-    let named = lake.state.catalog.pins.get(name).ok_or_else(|| no_such_pin(name))?;
+    let named = lake.state.catalog.pins.get(name).filter(|pin| id.is_none_or(|id| id == pin.id));
+    let named = named.ok_or_else(|| no_such_pin(name))?;
     Sent::begin_steps();
     // The name goes last, so that a second call can finish what a first one began.
     let unpinned = async {

@@ -17,6 +17,9 @@ const TABLES_AT_ONCE: usize = 64;
 pub struct Pin {
     /// Its name.
     pub name: String,
+    /// What tells it from an earlier or a later pin of that name.
+    #[serde(skip)]
+    pub id: u64,
     /// When its lifetime is over.
     pub expires: Time,
     /// The version of each of its tables, by the names that they had.
@@ -26,7 +29,7 @@ pub struct Pin {
 impl Pin {
     fn new(name: String, pin: NamedPin) -> Self {
         let versions = pin.tables.into_iter().map(|(table, (_, version))| (table, version));
-        Self { name, expires: pin.expires, versions: versions.collect() }
+        Self { name, id: pin.id, expires: pin.expires, versions: versions.collect() }
     }
 }
 
@@ -51,6 +54,11 @@ impl Lake {
     /// Releases a pin. Later cleanup deletes what only it held.
     pub async fn unpin(&self, name: &str) -> Result<()> {
         cleanup::unpin(self.writer(), name).await
+    }
+
+    /// The same for this very pin. It is not found if another has taken its name.
+    pub async fn unpin_exactly(&self, pin: &Pin) -> Result<()> {
+        cleanup::unpin_where(self.writer(), &pin.name, Some(pin.id)).await
     }
 
     /// The snapshot that was pinned under a name: these of its tables, or all of them.

@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import threading
 import time
 from pathlib import Path
 
@@ -137,6 +138,25 @@ def test_a_pin_is_exported_again_only_if_that_is_asked_for(lake, folder, table):
     for _ in range(2):
         assert read(export(folder, "audit", "--pinned")["shipments"]) == by_id(rows(1))
     assert refusal(folder, "missing", "--pinned")[0] == 6
+
+
+def test_a_paused_exporter_leaves_alone_another_export_that_has_taken_its_name(catalog, proxy):
+    table, later = catalog.lake.create_table("t", SCHEMA), []
+    table.append(rows(1))
+
+    def overtake(method, path, forward):
+        with turn:
+            if method == "PUT" and "/0-exports/" in path and not later:
+                catalog.lake.unpin("nightly")
+                table.append(rows(2))
+                later.append(export(catalog.uri, "nightly")["t"])
+        return forward()
+
+    turn, paused = threading.Lock(), f"--storage-option=endpoint={proxy(overtake)['endpoint']}"
+    assert refusal(catalog.uri, "nightly", paused)[0] == 9
+    assert [pin.name for pin in catalog.lake.pins()] == ["nightly"]
+    catalog.lake.vacuum()
+    assert read(later[0], catalog=catalog) == by_id(rows(1, 2))
 
 
 def test_a_table_that_iceberg_cannot_hold_is_named_and_leaves_no_pin(lake, folder, table):

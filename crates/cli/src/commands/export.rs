@@ -33,12 +33,16 @@ impl Export {
                 error => error,
             })?,
         };
-        let tables = match ledgerline_iceberg::export(lake, name).await {
+        let tables = match ledgerline_iceberg::export(lake, &pin).await {
             Ok(tables) => tables,
             Err(error) if self.pinned => return Err(error.into()),
             Err(error) => {
-                let left = |also| format!("{error}. The pin {name:?} may be left: {also}");
-                lake.unpin(name).await.map_err(|also| Error::Indeterminate(left(also)))?;
+                let error = match lake.unpin_exactly(&pin).await {
+                    Ok(()) | Err(Error::NotFound(_)) => error,
+                    Err(also) => Error::Indeterminate(format!(
+                        "{error}. The pin {name:?} may be left: {also}"
+                    )),
+                };
                 return Err(error.into());
             }
         };

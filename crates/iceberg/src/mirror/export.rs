@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline::{Error, Lake, Snapshot, TableView};
+use ledgerline::{Error, Lake, Pin, Snapshot, TableView};
 use ledgerline_bucket::Hedging;
 use ledgerline_format::layout;
 use serde::Serialize;
@@ -27,11 +27,11 @@ pub struct Exported {
 }
 
 /// Writes Iceberg metadata for each table of a pin, and gives it by name. It may be run again.
-pub async fn export(lake: &Lake, pin: &str) -> ledgerline::Result<BTreeMap<String, Exported>> {
-    let (snapshot, mirrors) = (lake.pinned(pin, None).await?, &Mirrors::new());
+pub async fn export(lake: &Lake, pin: &Pin) -> ledgerline::Result<BTreeMap<String, Exported>> {
+    let (snapshot, mirrors) = (open(lake, pin).await?, &Mirrors::new());
     lake.logs().objects().prepare_to_write().await?;
     let each = snapshot.tables().iter().map(async |(name, view)| {
-        let exported = mirrors.export(view).await.map_err(|failure| match failure {
+        let exported = mirrors.export(view, pin.id).await.map_err(|failure| match failure {
             Failure::Lake(Error::Unsupported(why)) => Error::Unsupported(format!("{name}: {why}")),
             Failure::Lake(error) => error,
             other => Error::Unavailable(other.to_string()),
@@ -41,25 +41,22 @@ pub async fn export(lake: &Lake, pin: &str) -> ledgerline::Result<BTreeMap<Strin
     let all =
         stream::iter(Vec::from_iter(each)).buffer_unordered(TABLES_AT_ONCE).try_collect().await?;
     // If the pin has ended meanwhile, cleanup may have taken some of what was written.
-    let after = lake.pinned(pin, None).await?;
-    let ids =
-        |of: &Snapshot| of.tables().values().map(pin_of).collect::<ledgerline::Result<Vec<_>>>();
-    (ids(&snapshot)? == ids(&after)?).then_some(all).ok_or_else(released)
+    open(lake, pin).await.map(|_| all)
 }
 
-fn pin_of(view: &TableView) -> ledgerline::Result<u64> {
-    view.log_view().base.pin.as_ref().map(|pin| pin.id).ok_or_else(released)
-}
-
-fn released() -> Error {
-    Error::Expired("the pin was released, so the export would not last".to_owned())
+/// A pin's snapshot, while that very pin holds all of it.
+async fn open(lake: &Lake, pin: &Pin) -> ledgerline::Result<Snapshot> {
+    let snapshot = lake.pinned(&pin.name, None).await?;
+    let is_held =
+        |view: &TableView| view.log_view().base.pin.as_ref().is_some_and(|it| it.id == pin.id);
+    let ended = || Error::Expired(format!("the pin {:?} has ended, and its export too", pin.name));
+    snapshot.tables().values().all(is_held).then_some(snapshot).ok_or_else(ended)
 }
 
 impl Mirrors {
-    async fn export(&self, view: &TableView) -> Result<Exported> {
+    async fn export(&self, view: &TableView, pin: u64) -> Result<Exported> {
         let (lake, view) = (view.table().lake(), view.cached());
-        let (objects, home) =
-            (lake.logs().objects(), layout::export(view.table().id(), pin_of(&view)?));
+        let (objects, home) = (lake.logs().objects(), layout::export(view.table().id(), pin));
         let (folder, day) = (format!("{home}metadata/"), layout::cache_day(objects.now()));
         let mirror =
             build::mirror(Lineage::Exported(&folder), &view, day, &self.stored_ids).await?;
