@@ -2,6 +2,8 @@
 
 use std::fmt::Debug;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +14,10 @@ use tokio::time::{Instant, sleep};
 use crate::{Bucket, Claim, Creation, Env, Failure, Hedging, Object, Objects, Policy};
 
 const BETWEEN_TRIES: Duration = Duration::from_millis(250);
+/// So many keys are each read after four changes. A store whose gets are stale once in a hundred times
+/// then passes once in 400,000.
+const LIVES: usize = 320;
+const AT_ONCE: usize = 64;
 
 /// One promise, and what came of it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -105,22 +111,6 @@ impl Trial {
         self.send(async |bucket| bucket.put(key, bytes.clone()).await).await
     }
 
-    async fn delete(&self, keys: &[&str]) -> Outcome {
-        let keys = Vec::from_iter(keys.iter().map(|key| (*key).to_owned()));
-        self.send(async |bucket| bucket.delete(&keys).await).await
-    }
-
-    /// A try that seemed to fail may have landed, and then contests the next.
-    async fn create(&self, key: &str, text: &'static str) -> Outcome<Creation> {
-        let create = async |bucket: &dyn Bucket| bucket.create(key, text.into()).await;
-        let first = create(&**self.objects.bucket()).await;
-        if !may_pass(&first) || self.patience.is_zero() {
-            return Ok(first?);
-        }
-        let again = self.send(create).await?;
-        Ok(if self.read(key).await? == Some(text.into()) { Creation::Created } else { again })
-    }
-
     async fn keys(&self, prefix: &str, after: Option<&str>) -> Outcome<Vec<String>> {
         let (mut keys, mut after) = (Vec::new(), after.map(str::to_owned));
         loop {
@@ -138,39 +128,40 @@ impl Trial {
         after: Option<&str>,
         expected: &[impl AsRef<str>],
     ) -> Outcome {
+        let what = format!("{prefix} after {after:?}");
+        self.comes_to_list(&what, async || self.keys(prefix, after).await, expected).await
+    }
+
+    async fn comes_to_list(
+        &self,
+        what: &str,
+        list: impl AsyncFn() -> Outcome<Vec<String>>,
+        expected: &[impl AsRef<str>],
+    ) -> Outcome {
         let expected = Vec::from_iter(expected.iter().map(AsRef::as_ref));
         let lags = |found: &Outcome<Vec<String>>| found.as_ref().is_ok_and(|it| *it != expected);
-        let found = self.patiently(async || self.keys(prefix, after).await, lags).await?;
+        let found = self.patiently(list, lags).await?;
         let at = found.iter().zip(&expected).take_while(|(found, key)| found == *key).count();
-        let what = format!("key {at} of a listing of {prefix} after {after:?}");
+        let what = format!("key {at} of a listing of {what}");
         expect(&what, found.get(at).map(String::as_str), expected.get(at).copied())
     }
 
     async fn writes_are_read_back(&self) -> Outcome {
-        for key in ["basics/a", "basics/day=2027-01-01/ü +%20&.parquet"] {
-            expect("a get of a new key", self.read(key).await?, None)?;
-            expect("a put if absent", self.create(key, "first").await?, Creation::Created)?;
-            expect("a second one", self.create(key, "second").await?, Creation::Contested)?;
-            let (object, now) = (self.get(key).await?, Env::system().now());
-            let skew = object.as_ref().map(|it| now.since(it.modified).max(it.modified.since(now)));
-            expect("a get after them", object.map(|it| it.bytes), Some("first".into()))?;
-            let minutes = skew.unwrap_or_default().as_secs() / 300 * 5;
-            expect("its date, in minutes from this machine's clock,", minutes, 0)?;
-            self.lists("basics/", None, &[key]).await?;
-            expect("a get of a folder", self.read("basics").await?, None)?;
-
-            self.put(key, Bytes::new()).await?;
-            expect("a get after an overwrite", self.read(key).await?, Some(Bytes::new()))?;
-            self.delete(&[key, "basics/never"]).await?;
-            expect("a get after a delete", self.read(key).await?, None)?;
-            expect(
-                "a put if absent after it",
-                self.create(key, "third").await?,
-                Creation::Created,
-            )?;
-            self.delete(&[key]).await?;
+        for first in (0..LIVES).step_by(AT_ONCE) {
+            try_join_all((first..first + AT_ONCE).map(|number| self.lives_once(number))).await?;
         }
-        self.delete(&[]).await
+        self.send(async |bucket| bucket.delete(&[]).await).await
+    }
+
+    /// A write that seemed to fail may land at any time, so its key tells nothing, and another is tried.
+    async fn lives_once(&self, number: usize) -> Outcome {
+        let name = ["a", "day=2027-01-01/ü +%20&.parquet"][number % 2];
+        let life = async || {
+            let folder = format!("basics/{number}-{:016x}", Env::system().random());
+            let life = Life { trial: self, key: format!("{folder}/{name}"), doubt: false.into() };
+            (life.run(&folder, number < 2).await, life.doubt.into_inner())
+        };
+        self.patiently(life, |(_, doubt)| *doubt).await.0
     }
 
     async fn ranges_are_cut_to_fit(&self) -> Outcome {
@@ -211,7 +202,14 @@ impl Trial {
         }
         self.lists("long/", None, &all).await?;
         self.objects.delete(&all[1..]).await?;
-        self.lists("long/", None, &all[..1]).await
+        // A put that seemed to fail may land after its key's delete.
+        let list = async || {
+            let found = self.keys("long/", None).await?;
+            let late = Vec::from_iter(found.iter().filter(|key| **key != all[0]).cloned());
+            self.objects.delete(&late).await?;
+            Ok(found)
+        };
+        self.comes_to_list("long/ after deletes", list, &all[..1]).await
     }
 
     async fn races_have_one_winner(&self) -> Outcome {
@@ -254,6 +252,60 @@ impl Trial {
             Ok(())
         };
         futures::try_join!(write, watch).map(drop)
+    }
+}
+
+/// One key, which is created, overwritten and deleted, and read after each step.
+struct Life<'a> {
+    trial: &'a Trial,
+    key: String,
+    /// Whether it ended with a write that may have been saved.
+    doubt: AtomicBool,
+}
+
+impl Life<'_> {
+    async fn run(&self, folder: &str, is_listed: bool) -> Outcome {
+        let (trial, key) = (self.trial, self.key.as_str());
+        expect("a get of a new key", trial.read(key).await?, None)?;
+        expect("a put if absent", self.create("first").await?, Creation::Created)?;
+        expect("a get after it", trial.read(key).await?, Some("first".into()))?;
+        expect("a second one", self.create("second").await?, Creation::Contested)?;
+        let (object, now) = (trial.get(key).await?, Env::system().now());
+        let skew = object.as_ref().map(|it| now.since(it.modified).max(it.modified.since(now)));
+        expect("a get after them", object.map(|it| it.bytes), Some("first".into()))?;
+        let minutes = skew.unwrap_or_default().as_secs() / 300 * 5;
+        expect("its date, in minutes from this machine's clock,", minutes, 0)?;
+        if is_listed {
+            trial.lists(&format!("{folder}/"), None, &[key]).await?;
+            expect("a get of a folder", trial.read(folder).await?, None)?;
+        }
+
+        self.write(async |bucket| bucket.put(key, Bytes::new()).await).await?;
+        expect("a get after an overwrite", trial.read(key).await?, Some(Bytes::new()))?;
+        let keys = [key.to_owned(), format!("{folder}/never")];
+        self.write(async |bucket| bucket.delete(&keys).await).await?;
+        expect("a get after a delete", trial.read(key).await?, None)?;
+        expect("a put if absent after it", self.create("third").await?, Creation::Created)?;
+        expect("a get after that", trial.read(key).await?, Some("third".into()))?;
+        self.write(async |bucket| bucket.delete(&keys[..1]).await).await
+    }
+
+    async fn create(&self, text: &'static str) -> Outcome<Creation> {
+        let creation = self.write(async |it| it.create(&self.key, text.into()).await).await?;
+        self.doubt.store(creation == Creation::Overlapped, Relaxed);
+        Ok(creation)
+    }
+
+    /// It sends a write again only if the store has turned it away.
+    async fn write<T>(
+        &self,
+        request: impl AsyncFn(&dyn Bucket) -> Result<T, Failure>,
+    ) -> Outcome<T> {
+        let is_in_doubt = |result: &Result<T, _>| matches!(result, Err(Failure::Transient(_)));
+        let send = async || request(&**self.trial.objects.bucket()).await;
+        let result = self.trial.patiently(send, |it| may_pass(it) && !is_in_doubt(it)).await;
+        self.doubt.store(is_in_doubt(&result), Relaxed);
+        Ok(result?)
     }
 }
 

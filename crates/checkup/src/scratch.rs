@@ -51,7 +51,7 @@ impl Scratch {
 
     /// It goes by what was written and not by a listing, which may lag.
     pub async fn empty(&self) -> Result<()> {
-        let written = self.tally.close().await;
+        let is_closed = self.tally.close().await;
         let bucket = ledgerline_bucket::open(&self.uri, &self.storage_options)?;
         if bucket.is_folder() {
             // A folder keeps files of its own beside the objects.
@@ -62,7 +62,10 @@ impl Scratch {
                 _ => Ok(()),
             };
         }
-        Objects::new(bucket, Env::system(), Policy::default()).delete(&written).await
+        let objects = Objects::new(bucket, Env::system(), Policy::default());
+        objects.delete(&self.tally.written()).await?;
+        let late = || Error::Unavailable("a put has had no answer, and may yet land".to_owned());
+        is_closed.then_some(()).ok_or_else(late)
     }
 }
 

@@ -15,10 +15,12 @@ use ledgerline_bucket::{
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::RwLock;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
 /// How long it waits at the end for the writes that are under way.
 const LAST_WRITES: Duration = Duration::from_secs(30);
+/// How long it gives a write that seemed to fail, and may yet land.
+const LATE_WRITES: Duration = Duration::from_secs(10);
 
 /// Requests, as a bill splits them. Deletes are free.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -46,6 +48,8 @@ pub struct Tally {
     requests: Mutex<Requests>,
     /// For each key, how many writes the store has not refused.
     written: Mutex<BTreeMap<String, u64>>,
+    /// When the last of those seemed to fail.
+    last_in_doubt: Mutex<Option<Instant>>,
     /// Each write holds it until the store has answered.
     is_closed: Arc<RwLock<bool>>,
 }
@@ -59,17 +63,27 @@ impl Tally {
         *self.requests.lock()
     }
 
-    /// Refuses every later write, and gives the keys of all the earlier ones.
-    pub async fn close(&self) -> Vec<String> {
-        if let Ok(mut is_closed) = timeout(LAST_WRITES, self.is_closed.write()).await {
-            *is_closed = true;
+    /// Refuses every later write, and waits for the earlier ones. False if one has had no answer.
+    pub async fn close(&self) -> bool {
+        let Ok(mut is_closed) = timeout(LAST_WRITES, self.is_closed.write()).await else {
+            return false;
+        };
+        *is_closed = true;
+        let last_in_doubt = *self.last_in_doubt.lock();
+        if let Some(last) = last_in_doubt {
+            sleep_until(last + LATE_WRITES).await;
         }
+        true
+    }
+
+    /// The keys that may have been written.
+    pub fn written(&self) -> Vec<String> {
         self.written.lock().iter().filter(|it| *it.1 > 0).map(|it| it.0.clone()).collect()
     }
 
     /// It goes on though its caller gives it up, or else it might land after its key was deleted.
     async fn write<T: Send + 'static>(
-        &self,
+        self: &Arc<Self>,
         key: &str,
         request: impl Future<Output = Result<T, Failure>> + Send + 'static,
     ) -> Result<T, Failure> {
@@ -79,7 +93,14 @@ impl Tally {
         }
         self.requests.lock().puts_and_lists += 1;
         *self.written.lock().entry(key.to_owned()).or_default() += 1;
-        let task = tokio::spawn(async move { (request.await, is_closed).0 });
+        let tally = self.clone();
+        let task = tokio::spawn(async move {
+            let (result, _until_noted) = (request.await, is_closed);
+            if let Err(Failure::Transient(_)) = result {
+                *tally.last_in_doubt.lock() = Some(Instant::now());
+            }
+            result
+        });
         let result = task.await.map_err(|error| Failure::Transient(error.to_string()))?;
         if let Err(Failure::Rejected(_)) = result {
             self.written.lock().entry(key.to_owned()).and_modify(|writes| *writes -= 1);

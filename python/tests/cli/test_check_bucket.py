@@ -1,8 +1,11 @@
 """`ledgerline check-bucket`, on sound stores and on ones that a gateway spoils."""
 
+import itertools
 import json
+import re
 import signal
 import subprocess
+import threading
 
 import ledgerline as ll
 import pytest
@@ -89,12 +92,46 @@ def test_a_store_whose_gets_are_stale_fails(uri, proxy):
     assert (code, breaches(report)) == (1, ["A get shows the last put or delete"])
 
 
+def test_a_store_whose_gets_are_seldom_stale_fails(uri, proxy):
+    last, changes = {}, itertools.count(1)
+
+    def lag(method, path, forward):
+        reply = forward()
+        if method != "GET" or "/basics/" not in path.split("?")[0]:
+            return reply
+        before, last[path] = last.get(path, reply), reply
+        has_changed = before[0] != reply[0] or (reply[0] == 200 and before[2] != reply[2])
+        return before if has_changed and next(changes) % 100 == 0 else reply
+
+    code, report = check(uri, proxy(lag))
+    assert (code, breaches(report)) == (1, ["A get shows the last put or delete"])
+
+
+def test_a_store_whose_failed_puts_land_late_passes_and_is_left_empty(uri, proxy):
+    puts, landings = itertools.count(1), []
+
+    def delay(method, path, forward):
+        if method != "PUT" or next(puts) % 20:
+            return forward()
+        landings.append(threading.Timer(3, forward))
+        landings[-1].start()
+        return None
+
+    code, report = check(uri, proxy(delay))
+    assert (code, breaches(report), report["left_behind"]) == (0, [], None)
+    for landing in landings:
+        landing.join()
+    wait_until(lambda: keys(uri) == [])
+
+
 def test_a_store_that_fails_now_and_then_passes(uri, proxy):
     seen = set()
 
     def fail_once(method, path, forward):
-        reply, is_first = forward(), (method, path) not in seen
-        seen.add((method, path))
+        # After a failed write, a key of `basics/` is given up for another of the same number.
+        request = method, re.sub(r"(/basics/\d+)-\w+", r"\1", path)
+        reply, is_first = forward(), request not in seen
+        seen.add(request)
         is_tried = any(folder in path for folder in ("/basics/", "/ranges/", "/torn/"))
         return s3_error(500, "InternalError") if is_first and is_tried else reply
 
