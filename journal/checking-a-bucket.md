@@ -11,6 +11,9 @@
 
 A folder is removed whole, since it keeps a file of its own beside the objects.
 
+**Two keys were too few.** The first contract read back two, and so passed a store whose gets were stale once in a hundred times. It now takes 320 through four changes each.
+It also sent a failed write again to the same key, and blamed the store when the first try landed late. Such a key is now given up for another, the long listing deletes what turns up late, and the last deletes wait ten seconds after any write that failed.
+
 **The load is not the benchmark's.** That needs a build of its own and 32 processes. Here 400 handles, a relay and a maintainer share one process, the arrivals are even, and there are no bursts, merges or readers. So its waits tell of the bucket, and are not those of `storm`.
 Copies that are given up are billed here in full, which may make the bill a little high.
 

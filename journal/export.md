@@ -18,6 +18,8 @@ Cleanup reads the head after its listing, since an export is written after its p
 
 It is built as the catalog builds a past version, and not as a brief answer, whose buckets of nulls PyIceberg miscounts.
 
+The exporter goes by its pin's id. It first went by the name, so one that woke after its pin's end, and failed, released the next export of that name.
+
 A name that is taken is refused. To export the old pin in silence would give old rows to someone who asked for today's.
 
 ## Where it meets other features
@@ -30,7 +32,7 @@ The tests are in `python/tests/engines/test_export.py`.
 | Transactions | Its tables are those of one pin, and are whole beside a stream of transactions |
 | Vacuum, erasure, pins | It outlasts its versions and the day's cache, and a vacuum takes only the exports whose pins have ended |
 | Drop and undrop, replaces, views | It outlasts its table's drop or replacement, as its pin does. Views are pinned and not exported |
-| Backup and repair | A backup has the pin and not the export, whose files name the original. `--pinned` makes one there. Neither was tested |
+| Backup and repair | A backup has the pin and not the export, whose files name the original. `--pinned` makes one there. Only [a review](reviews/export-and-check-bucket.md) ran that, and nothing ran a repair |
 | Adopted files | They are named in place, or by the catalog's copies, which a pin keeps. Their seals are checked once, as it is made |
 | Subscribers, the connectors | They do not read the cache |
 | Read-only callers | They can read an export, and cannot make one |
