@@ -52,7 +52,7 @@ Under faults, the judge of open parts still does not ask which fault explains a 
 | The check `races` | Its relays and its follower also list an endpoint on port 0, so that they sign for one spelling. A second reader found that a relay whose other endpoints are silent then fails at once, where it would hang. So the other checks' relays do not list it. No check in this repository uses vouchers for writes under faults |
 | The check `rows` | Two more of curl's messages for a cut connection pass before DuckDB's `COMMIT`, since a catalog that was killed during an `ATTACH` gave one. A second reader found it as strict about data. It can miss a handler that panics and drops its connection |
 | `test_a_library_s_thread_that_has_called_us_does_not_keep_its_program_from_ending` | Its program hung in 5 of 200 runs on a loaded machine, and with no Ledgerline in 1 of 200, in pyarrow's `ThreadPool::Shutdown`. After a hang it now runs again, unless a thread is in `pause`, where ours would hold it. A second reader asked for that condition. It was not tried against the old bug |
-| The model's cases of open parts | **Looser.** When parts came to be closed by a message, they lost the case with brief tickets, a cycle's reader and delete, and a bystander's delete. They are back as `open-brief`, `open-cycle-read` and `open-bystander`. That a write passes a committed part, and that a reader waits, can no longer happen: `check_places` fails on either |
+| The model's cases of open parts | **Looser.** When parts came to be closed by a message, they lost the case with brief tickets, a cycle's reader and delete, and a bystander's delete. The last two are back as `open-cycle-read` and `open-bystander`, though the second is no longer among the short searches. **The first is still weaker:** it no longer finishes, so `open-brief` has its three parts, and `open-brief-passing` two with the append. That a write passes a committed part, and that a reader waits, can no longer happen: `check_places` fails on either |
 | The model's removals `TimeAfterOpening` and `RoomForPassing` | They went with their rules, as no verdict is dated ahead any more. `DateFromClosing` stands for both |
 | `cleanup/open_parts.rs` | **Looser.** Its appends had no files. They have again, and those are in the bucket |
 | The simulation's `MayNotWrite` | It excused a read-only reader's refusal, and nothing does now. That is stricter |

@@ -224,12 +224,23 @@ pub const CASES: &[Case] = &[
         name: "transactions/open-brief",
         is_short: false,
         setup: Setup::Transactions(Cast {
+            jobs: &[ONE_PART, ONE_PART, ONE_PART],
+            is_brief: true,
+            mishaps: 0,
+            ..ONE_OPEN
+        }),
+        branches: &["a brief proposal commits"],
+    },
+    Case {
+        name: "transactions/open-brief-passing",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
             jobs: &[ONE_PART, ONE_PART, APPEND],
             is_brief: true,
             mishaps: 0,
             ..ONE_OPEN
         }),
-        branches: &[PASSES, "a brief proposal commits"],
+        branches: &[PASSES],
     },
     Case {
         name: "transactions/open-forgetting",
