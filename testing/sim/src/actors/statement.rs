@@ -3,7 +3,7 @@
 //! The passes, the lock and what is undone are the shipped code's. The rows are stand-ins, and so
 //! is the source of some statements, which changes at a version that is a multiple of three.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::BoxFuture;
 use ledgerline_commit::{Edit, Rebase, Saved};
@@ -38,7 +38,7 @@ impl Client {
         let mut run = Run {
             client: self,
             filter: rows::filter(&statement.keys),
-            hashes: statement.keys.clone().map(rows::hash).collect(),
+            hashes: Vec::from_iter(BTreeSet::from_iter(statement.keys.clone().map(rows::hash))),
             statement,
             seen: (base.mark.version, None),
             base,
@@ -61,6 +61,7 @@ struct Run<'a> {
     client: &'a Client,
     statement: Statement,
     filter: Filter,
+    /// Ascending, as a [`Reach`] has them.
     hashes: Vec<u128>,
     base: View,
     /// The version that it has made up for, and that version's next row.
