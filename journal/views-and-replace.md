@@ -66,7 +66,7 @@ The build from just before was run on such a lake. It read and appended to other
 
 ## Times
 
-These are medians of seven, in ms, on a local cluster of three nodes. The build was a debug one and the machine was several times overloaded, so only neighbours can be compared. Spark was not timed, by either way.
+These are medians of five or seven, in ms, on a local cluster of three nodes. The build was a debug one and the machine was several times overloaded, so only neighbours can be compared.
 
 | | Rows | `CREATE VIEW` | A sum of the table | Through a view | `CREATE TABLE AS` | A replace |
 |---|---|---|---|---|---|---|
@@ -74,8 +74,12 @@ These are medians of seven, in ms, on a local cluster of three nodes. The build 
 | Our SQL | 1,000,000 | 97 | 213 | 236 | 3,141 | 3,394 |
 | Trino | 100 | 237 | 614 | 483 | 931 | 654 |
 | Trino | 1,000,000 | 205 | 381 | 323 | 3,913 | 3,734 |
+| Spark's connector | 100 | 140 | 399 | 338 | 236 | 236 |
+| Spark's connector | 1,000,000 | 83 | 326 | 330 | 2,124 | 2,053 |
+| Spark through the catalog | 100 | 145 | 372 | 409 | 655 | 758 |
+| Spark through the catalog | 1,000,000 | 162 | 437 | 452 | 6,375 | 2,740 |
 
-Trino's reads of the table came first, and paid for warming it up. The test of dbt, with Trino's start and both runs, took 79 s and 107 s there.
+Each engine's reads of the table, and its creates, came first and paid for warming it up. The test of dbt, with Trino's start and both runs, took 79 s and 107 s there.
 
 ## dbt
 
