@@ -72,6 +72,7 @@ This is the p99 of `corvid`'s warm appends in the five seconds from one second a
 The test of readers who fill a link then failed on one seed, by a fault that chance had hidden. The readers filled it even at the least budget, so the cuts brought no relief and were undone. The budget grew eightfold, and commits took over 3 s.
 If the least budget has not lowered the traffic and only puts are late, the relay now grows it from there, and bears with little more delay than it has.
 Without the condition on puts, a store that had become slower just as readers came was taken for such a link, and 15 to 235 of 1,500 reads were held up.
+That test has two seeds. Of eight, the eighth still has 151 held up, and had 166 without that condition. It was not run on the earlier rule.
 
 ## The coordinator's turns
 

@@ -22,4 +22,4 @@ The runs were of `ledgerline-bench run tenfold-lake --duration 30 --allow-misses
 
 [One signed request](../relay-rights.md#one-proof) has since replaced those proofs, and handles with one credential share it.
 
-**Test.** Only the benchmark shows it.
+**Test.** Only the benchmark shows it. [Its last runs](../runs/first-calls.md) collapsed once in three.

@@ -2,7 +2,8 @@
 
 Each record names the builds that it measured. [Performance](../../docs/performance.md) has today's figures.
 
-- [open-parts.md](open-parts.md): today's figures, in turn with 0.1.0.
+- [first-calls.md](first-calls.md): today's figures of the main job, their floors and their bills.
+- [open-parts.md](open-parts.md): the previous release, in turn with 0.1.0.
 - [sessions.md](sessions.md): the main job with framed connections and relayed reads, beside the build before.
 - [one-put.md](one-put.md): the main job as thin clients, carried files and receipts came in, and then beside 0.1.0.
 - [against-0.1.0.md](against-0.1.0.md): five workloads on 0.1.0 and on its successor in turn, and how long the demo takes.

@@ -526,6 +526,6 @@ An unknown outcome cannot be told once cleanup has trimmed that part of history.
 | `tenfold-lake` | Before | 2,264, 3,872, 4,890 | All collapsed | | | | |
 | | After | 488, 2,126, 252 | Two collapsed; 622 | | 848 | 1,016 | 2,470 |
 
-**`corvid`'s warm appends were slower in each pair of runs.** The cause is not known. The same build's runs with more credentials were quicker than those, so the host may explain some of it. The one run of `tenfold-lake` that held had the least wait for cores.
+**`corvid`'s warm appends were slower in each pair of runs.** [The cause was found later](../one-rule-for-overload.md#one-stall-is-no-overload). The same build's runs with more credentials were quicker than those, so the host may explain some of it. The one run of `tenfold-lake` that held had the least wait for cores.
 
 The last runs of two other workloads, before vouchers, were three of 20 s each. `tenfold` had a p50 of 96–101 ms and a p99 of 439–562, at $2.71–2.74 a million commits. `changes` on a million rows had 50 and 321–325, at $4.33–4.40. `storm` then cost $4.30–4.46, and `corvid` $15.79–16.02.
