@@ -89,7 +89,7 @@ pub trait Formula: Debug + Send + Sync {
 
 impl dyn Formula {
     /// Which rows meet a condition. Null counts as no.
-    pub(crate) fn test(&self, batch: &RecordBatch) -> Result<BooleanArray> {
+    pub fn test(&self, batch: &RecordBatch) -> Result<BooleanArray> {
         let answers = self.evaluate(batch)?;
         answers.as_boolean_opt().cloned().ok_or_else(|| invalid("a condition is needed"))
     }

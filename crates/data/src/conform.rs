@@ -1,5 +1,6 @@
 //! Fits arrays to a table's fields: a user's on the way in, and a file's on the way out.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -21,6 +22,9 @@ use ledgerline_format::{
 use crate::text::Number;
 use crate::types::{Form, leaf_type, stored_id};
 use crate::{RangeIndex, adopted, define, extension, invalid, uuids, widens};
+
+/// Up to so many fields are found sooner one by one than through a map.
+const FEW_FIELDS: usize = 32;
 
 /// Where arrays come from, which decides how fields are matched and how far values are trusted.
 #[derive(Clone, Copy, Debug)]
@@ -66,6 +70,28 @@ impl<'a> Origin<'a> {
                 self.constant(field).is_none() && adopted::is_field(adoption, candidate, field)
             }
         })
+    }
+
+    /// The same for several fields, without a search of all of `given` for each.
+    pub fn find_all<'f>(
+        self,
+        given: &Fields,
+        parent: ColumnId,
+        fields: impl Iterator<Item = &'f Field>,
+    ) -> Vec<Option<usize>> {
+        // Backwards, so that the first of two alike stays in the map.
+        let places = given.iter().enumerate().rev();
+        match self {
+            Self::User | Self::Table if given.len() > FEW_FIELDS => {
+                let places: HashMap<_, _> = places.map(|(at, it)| (it.name(), at)).collect();
+                fields.map(|field| places.get(&field.name).copied()).collect()
+            }
+            Self::File if given.len() > FEW_FIELDS => {
+                let places: HashMap<_, _> = places.map(|(at, it)| (stored_id(it), at)).collect();
+                fields.map(|field| places.get(&Some(field.id)).copied()).collect()
+            }
+            _ => fields.map(|field| self.find(given, parent, field)).collect(),
+        }
     }
 
     /// The value that a column has in every row, whatever the file holds. Within, None is null.
@@ -114,7 +140,7 @@ impl Conform<'_> {
         parent: ColumnId,
         fields: &[Field],
     ) -> Result<Vec<ArrayRef>> {
-        let places: Vec<_> = fields.iter().map(|f| self.origin.find(given, parent, f)).collect();
+        let places = self.origin.find_all(given, parent, fields.iter());
         if matches!(self.origin, Origin::User)
             && places.iter().flatten().count() < given.len()
             && let Some(extra) = (0..given.len()).find(|index| !places.contains(&Some(*index)))

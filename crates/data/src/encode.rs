@@ -17,6 +17,7 @@ use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor, TypePtr};
 
 use crate::conform::{Conform, Origin};
+use crate::dictionaries::is_mostly_distinct;
 use crate::footer::SMALL_FILE_BYTES;
 use crate::odd_floats::{has_odd_floats, without_false_ends};
 use crate::pages::Outline;
@@ -48,8 +49,6 @@ pub struct Encoder {
     root: TypePtr,
     properties: Arc<WriterProperties>,
     columns: ArrowRowGroupWriterFactory,
-    /// The same with no dictionary for floats, for columns with [odd ones](crate::odd_floats).
-    plain_floats: Option<ArrowRowGroupWriterFactory>,
 }
 
 impl Encoder {
@@ -87,29 +86,18 @@ impl Encoder {
         for column in parquet.columns().iter().filter(|column| has_uuids(column)) {
             properties = properties.set_column_dictionary_enabled(column.path().clone(), false);
         }
-        let mut plain = None;
-        for column in parquet.columns() {
-            if matches!(column.physical_type(), Type::FLOAT | Type::DOUBLE) {
-                let so_far = plain.unwrap_or_else(|| properties.clone());
-                plain = Some(so_far.set_column_dictionary_enabled(column.path().clone(), false));
-            }
-        }
         let (root, properties) = (parquet.root_schema_ptr(), Arc::new(properties.build()));
-        let factory = |properties| {
-            let pattern = OpenFile::new(Vec::new(), root.clone(), properties)?;
-            ArrowRowGroupWriterFactory::try_new(&pattern, schema.clone())
-        };
-        let columns = factory(properties.clone()).map_err(invalid)?;
-        let plain_floats =
-            plain.map(|it| factory(it.build().into())).transpose().map_err(invalid)?;
-        Ok(Self { shape, options, fields, schema, root, properties, columns, plain_floats })
+        let columns = factory(&root, &schema, properties.clone()).map_err(invalid)?;
+        Ok(Self { shape, options, fields, schema, root, properties, columns })
     }
 
-    pub fn encode(&self, batches: Vec<RecordBatch>) -> Result<Group> {
-        let mut writers = self.writers(&batches).map_err(invalid)?;
+    /// A row group of a large write is worth more work to make smaller.
+    pub fn encode(&self, batches: Vec<RecordBatch>, is_large: bool) -> Result<Group> {
         let conform = Conform { origin: Origin::Table, form: Form::Stored };
+        let stored = batches.into_iter().map(|it| conform.batch(&it, &self.fields, &self.schema));
+        let batches = stored.collect::<Result<Vec<_>>>()?;
+        let mut writers = self.writers(&batches, is_large).map_err(invalid)?;
         for batch in batches {
-            let batch = conform.batch(&batch, &self.fields, &self.schema)?;
             let mut writers = writers.iter_mut();
             for (field, column) in self.schema.fields().iter().zip(batch.columns()) {
                 let leaves = compute_leaves(field, column).map_err(invalid)?;
@@ -123,21 +111,31 @@ impl Encoder {
     }
 
     /// One for each of Parquet's columns.
-    fn writers(&self, batches: &[RecordBatch]) -> parquet::errors::Result<Vec<ArrowColumnWriter>> {
-        let is_odd = |field: &Field| {
-            let mut columns = batches.iter().filter_map(|batch| batch.column_by_name(&field.name));
-            columns.any(|column| has_odd_floats(column))
-        };
-        let odd = Vec::from_iter(self.fields.iter().map(is_odd));
-        let mut writers = self.columns.create_column_writers(0)?;
-        if let Some(plain) = self.plain_floats.as_ref().filter(|_| odd.contains(&true)) {
-            let leaves = SchemaDescriptor::new(self.root.clone());
-            let plain = plain.create_column_writers(0)?.into_iter().enumerate();
-            for (leaf, writer) in plain.filter(|(leaf, _)| odd[leaves.get_column_root_idx(*leaf)]) {
-                writers[leaf] = writer;
+    fn writers(
+        &self,
+        batches: &[RecordBatch],
+        is_large: bool,
+    ) -> parquet::errors::Result<Vec<ArrowColumnWriter>> {
+        let parts = |root| batches.iter().map(move |batch| batch.column(root));
+        let is_odd = |root| parts(root).any(|column| has_odd_floats(column));
+        let odd = Vec::from_iter((0..self.fields.len()).map(is_odd));
+        if !is_large && !odd.contains(&true) {
+            return self.columns.create_column_writers(0);
+        }
+        let mut properties = (*self.properties).clone().into_builder();
+        if is_large {
+            properties = properties.set_compression(self.options.large_compression);
+        }
+        let leaves = SchemaDescriptor::new(self.root.clone());
+        for (leaf, column) in leaves.columns().iter().enumerate() {
+            let root = leaves.get_column_root_idx(leaf);
+            if odd[root] && matches!(column.physical_type(), Type::FLOAT | Type::DOUBLE)
+                || is_large && is_mostly_distinct(&Vec::from_iter(parts(root)))
+            {
+                properties = properties.set_column_dictionary_enabled(column.path().clone(), false);
             }
         }
-        Ok(writers)
+        factory(&self.root, &self.schema, properties.build().into())?.create_column_writers(0)
     }
 
     /// Puts row groups together, and describes the file as lying at `location`.
@@ -200,6 +198,15 @@ impl Encoder {
         }
         checksums::finish(file, location, lists_pages.then_some(outlines))
     }
+}
+
+fn factory(
+    root: &TypePtr,
+    schema: &SchemaRef,
+    properties: Arc<WriterProperties>,
+) -> parquet::errors::Result<ArrowRowGroupWriterFactory> {
+    let pattern = OpenFile::new(Vec::new(), root.clone(), properties)?;
+    ArrowRowGroupWriterFactory::try_new(&pattern, schema.clone())
 }
 
 /// Row ids, and a column that is the key alone, never repeat. A dictionary is wasted on them.

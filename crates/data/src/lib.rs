@@ -17,6 +17,7 @@ pub mod conform;
 pub mod dates;
 pub mod defaults;
 mod define;
+mod dictionaries;
 mod encode;
 pub mod evolve;
 pub mod exported;
@@ -79,7 +80,7 @@ pub use portable::{
     FileForm, copy_fits, file_form, holds_odd_floats, is_inside_int32, portable_copy,
 };
 pub use properties::{check_property_name, chosen_erasure_age, is_foreign_setting};
-pub use read::{Batches, FileBatches, Positions, Reader};
+pub use read::{Batches, FileBatches, Positions, Reader, Search};
 pub use row_hashes::row_hashes;
 pub use seal::{check_seal, seal, seal_parts};
 pub use shape::{ROW_ID, ROW_ID_COLUMN, Shape};

@@ -242,7 +242,9 @@ pub async fn portable_copy(
         waiting.extend(batch);
         if bytes >= GROUP_BYTES || is_last && !waiting.is_empty() {
             let (encoder, rows) = (encoder.clone(), std::mem::take(&mut waiting));
-            groups.push(compute(std::mem::take(&mut bytes), move || encoder.encode(rows)).await?);
+            groups.push(
+                compute(std::mem::take(&mut bytes), move || encoder.encode(rows, false)).await?,
+            );
         }
         if is_last {
             let assemble = move || encoder.assemble(groups, Vec::new(), location);

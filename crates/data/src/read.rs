@@ -2,9 +2,11 @@
 //!
 //! Footers are fetched far ahead, row groups less far, and a few of those are decoded at once.
 
+mod ahead;
+mod search;
 mod sieve;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -23,6 +25,8 @@ use parquet::arrow::arrow_reader::{
     RowSelectionPolicy,
 };
 
+use self::ahead::fetch_ahead;
+pub use self::search::Search;
 use self::sieve::{HasId, HasKey, Sieve};
 use crate::conform::{Conform, Origin};
 use crate::footer::{Chunk, Fetched, Footer, Source, WRONG_ROWS, decoded_bytes};
@@ -77,6 +81,9 @@ pub struct Reader {
     cache: Option<Cache>,
     /// It reads the runs of row groups whose numbers leave the first when divided by the second.
     share: (usize, usize),
+    /// With how many row groups of each file it may take.
+    search: Option<(Arc<Search>, usize)>,
+    is_eager: bool,
     is_paced: bool,
     parallelism: usize,
     /// How many files are opened ahead of the one being read.
@@ -89,8 +96,8 @@ impl Reader {
         let given = columns.iter().map(|name| shape.column(name).cloned());
         let given = given.collect::<Result<Vec<_>>>()?;
         let tested = predicate.map(|it| it.columns()).unwrap_or_default();
-        let is_needed =
-            |field: &&Field| columns.contains(&field.name) || tested.contains(&field.name);
+        let needed = BTreeSet::from_iter(columns.iter().chain(tested.iter()));
+        let is_needed = |field: &&Field| needed.contains(&field.name);
         let fields: Vec<_> = shape.definition().fields.iter().filter(is_needed).cloned().collect();
         let working = fields.iter().chain(Some(&*ROW_ID_FIELD).filter(is_needed));
         let working_schema = plain_schema(&working.cloned().collect::<Vec<_>>());
@@ -112,6 +119,8 @@ impl Reader {
             sieves: Vec::new(),
             cache: None,
             share: (0, 1),
+            search: None,
+            is_eager: false,
             is_paced: false,
             parallelism: parallelism(),
             opening: parallelism() * 4,
@@ -218,9 +227,7 @@ impl Reader {
         let opened =
             together.try_flatten().map_ok(move |files| Task::spawn(reader.clone().open(files)));
         let groups = opened.try_buffered(opening).map_ok(|groups| stream::iter(groups).map(Ok));
-        let fetched = groups.try_flatten().map_ok(|group: Group| Task::spawn(group.fetch_early()));
-        let started = fetched
-            .try_buffered(ahead * 2)
+        let started = fetch_ahead(groups.try_flatten(), ahead * 2)
             .try_filter_map(future::ok)
             .map_ok(|(group, material)| Task::spawn(group.start(material)));
         started.try_buffered(ahead).try_flatten().boxed()
@@ -243,7 +250,9 @@ impl Reader {
         }
         let origin = self.origin(&file);
         let mut bounds = vec![Bounds::default(); footer.group_rows().count()];
-        for field in self.shape.definition().fields.iter().filter(|f| names(&self.filter, f)) {
+        let searched = self.search.as_ref().map(|(search, _)| search.column);
+        let is_judged = |field: &&Field| names(&self.filter, field) || searched == Some(field.id);
+        for field in self.shape.definition().fields.iter().filter(is_judged) {
             let columns = footer.bounds(origin, field).into_iter().flatten();
             bounds.iter_mut().zip(columns).for_each(|(group, column)| group.0.push(column));
         }
@@ -255,7 +264,7 @@ impl Reader {
         let needs_key = superseded.is_some() || self.keys.is_some();
         let key = self.shape.key().filter(|it| needs_key && !self.fields.contains(it));
         let wanted = wanted.chain(key);
-        let roots = wanted.filter_map(|field| origin.find(footer.fields(), 0, field)).collect();
+        let roots = origin.find_all(footer.fields(), 0, wanted).into_iter().flatten().collect();
         let (mut next_row, run) = (file.first_row, footer.groups_in_a_run());
         let open = Arc::new(OpenFile {
             reader: self,
@@ -289,7 +298,11 @@ impl Reader {
                 && open.reader.filter.may_match(&bounds[index]);
             is_wanted.then(|| Group { open: open.clone(), index, ids, picked, unread })
         });
-        Ok(groups.collect())
+        let mut groups = groups.collect();
+        if let Some((search, most)) = &open.reader.search {
+            search.take(&mut groups, &bounds, *most);
+        }
+        Ok(groups)
     }
 
     fn origin<'a>(&'a self, file: &'a LiveFile) -> Origin<'a> {
@@ -342,9 +355,9 @@ struct Material {
 type Unfinished = (Group, ParquetRecordBatchReader);
 
 impl Group {
-    /// A fetch takes longer than decoding does, so a small one goes well before its turn.
+    /// A fetch takes longer than decoding does, so one of up to `most_bytes` goes well before its turn.
     /// None if it turns out to have no row that is wanted.
-    async fn fetch_early(self) -> Result<Option<(Self, Material)>> {
+    async fn fetch_early(self, most_bytes: u64) -> Result<Option<(Self, Material)>> {
         let chunks = self.open.footer.chunks(self.index, &self.open.roots)?;
         let (group, sifted) = self.sift(&chunks).await?;
         if group.unread.is_empty() {
@@ -353,7 +366,7 @@ impl Group {
         let footer = &group.open.footer;
         let pages = group.picked.as_ref().and_then(|rows| footer.pages(group.index, &chunks, rows));
         let (chunks, metadata) = pages.unwrap_or_else(|| (chunks, footer.metadata.clone()));
-        let is_small = footer.bytes_to_fetch(&chunks) <= EARLY_BYTES;
+        let is_small = footer.bytes_to_fetch(&chunks) <= most_bytes;
         let fetched =
             if is_small { Some(footer.fetch_beside(&chunks, sifted).await?) } else { None };
         Ok(Some((group, Material { chunks, metadata, fetched })))

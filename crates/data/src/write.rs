@@ -23,6 +23,8 @@ use crate::{RowOrder, Shape, checksums, invalid, partition, stats};
 const SLICE_ROWS: usize = 64 << 10;
 const SLICE_BYTES: u64 = 8 << 20;
 pub const GROUP_BYTES: u64 = 16 << 20;
+/// A write is large once it has held so many bytes of rows.
+const LARGE_BYTES: u64 = 8 << 20;
 /// Beyond this, over all partitions, the fullest one moves on early.
 const WAITING_BYTES: u64 = 192 << 20;
 /// What an encoded column of a row group takes in memory, beside its pages.
@@ -44,6 +46,8 @@ pub struct WriteOptions {
     pub store_row_ids: bool,
     /// How pages are compressed.
     pub compression: Compression,
+    /// The same in a large write, where fewer bytes save more time than they cost.
+    pub large_compression: Compression,
     /// How many columns, beyond keys and partitions, get bounds in the log.
     pub bounds_columns: usize,
     /// If all the files together are no longer than this, they are enclosed and not uploaded.
@@ -60,10 +64,12 @@ impl WriteOptions {
             Some("none") => Compression::UNCOMPRESSED,
             Some(_) => return Err(invalid("compression must be snappy, zstd or none")),
         };
+        let smallest = Compression::ZSTD(ZstdLevel::default());
         Ok(Self {
             target_bytes: 64 << 20,
             store_row_ids: false,
             compression,
+            large_compression: property("compression").map_or(smallest, |_| compression),
             bounds_columns: stats::columns_wanted(definition, stats::USUAL_COLUMNS)?,
             enclosed_bytes: 0,
         })
@@ -72,11 +78,12 @@ impl WriteOptions {
     /// The same for files that will last, and that no commit waits for. Those are worth more work
     /// to make smaller.
     pub fn lasting(definition: &Definition) -> Result<Self> {
-        let mut options = Self::of(definition)?;
-        if !definition.properties.contains_key("compression") {
-            options.compression = Compression::ZSTD(ZstdLevel::default());
-        }
-        Ok(options)
+        Self::of(definition).map(|it| Self { compression: it.large_compression, ..it })
+    }
+
+    /// The same for files that will soon be rewritten, however large they are.
+    pub fn fleeting(definition: &Definition) -> Result<Self> {
+        Self::of(definition).map(|it| Self { large_compression: it.compression, ..it })
     }
 }
 
@@ -170,6 +177,7 @@ pub struct Writer {
     order: Option<RowOrder>,
     threads: usize,
     uploading_bytes: u64,
+    is_large: bool,
 }
 
 impl Writer {
@@ -191,6 +199,7 @@ impl Writer {
             order: None,
             threads: parallelism(),
             uploading_bytes: UPLOADING_BYTES,
+            is_large: false,
         })
     }
 
@@ -276,6 +285,7 @@ impl Writer {
         for Share { key, bounds, rows, .. } in shares {
             let rows = self.rows.joined(&key, rows)?;
             let more = Pile { partition: bounds, bytes: weight(&rows), items: vec![rows] };
+            self.is_large |= self.rows.bytes + more.bytes >= LARGE_BYTES;
             if let Some(full) = self.rows.add(key, more, GROUP_BYTES.min(self.target_bytes)) {
                 self.encode(full).await?;
             }
@@ -284,9 +294,9 @@ impl Writer {
     }
 
     async fn encode(&mut self, (key, rows): (Vec<u8>, Pile<RecordBatch>)) -> Result<()> {
-        let encoder = self.encoder.clone();
+        let (encoder, is_large) = (self.encoder.clone(), self.is_large);
         self.encoding.push_back(Task::spawn(compute(rows.bytes, move || {
-            let group = encoder.encode(rows.items)?;
+            let group = encoder.encode(rows.items, is_large)?;
             let bytes = encode::size(&group);
             Ok((key, Pile { partition: rows.partition, items: vec![group], bytes }))
         })));

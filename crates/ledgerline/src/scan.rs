@@ -208,7 +208,7 @@ impl Scan {
         let batches = async move {
             let view = scan.narrowed_view().await?;
             let (files, gone) = view.plan_scan(&scan.filter, &scan.reader).await?;
-            Result::<_>::Ok(view.read_without(scan.reader, files, gone))
+            Result::<_>::Ok(view.read_without(scan.reader.eager(), files, gone))
         };
         stream::once(batches).try_flatten().boxed()
     }

@@ -5,6 +5,7 @@
 mod damage;
 mod expressions;
 mod inputs;
+mod large;
 mod names;
 mod positions;
 mod pruning;

@@ -9,6 +9,7 @@ use ledgerline_bucket::testing::{Faults, Faulty};
 use ledgerline_bucket::{Env, Hedging, Memory, Objects, Policy};
 use ledgerline_data::{Positions, ROW_ID_COLUMN, Reader, Shape, TableOptions, define};
 use ledgerline_format::{Error, IdSet, Result};
+use parquet::basic::{Compression, ZstdLevel};
 
 use crate::{Fixture, batch};
 
@@ -24,6 +25,10 @@ fn mix(row: u64) -> u64 {
 /// One file of several row groups. One column has no dictionary, one outgrows it, one keeps it, and
 /// one is nested.
 async fn table(key: &[&str]) -> (Fixture, Arc<Faulty>) {
+    table_with(key, Compression::ZSTD(ZstdLevel::default())).await
+}
+
+async fn table_with(key: &[&str], compression: Compression) -> (Fixture, Arc<Faulty>) {
     let each = || (0..ROWS).map(mix);
     let list = |bits: u64| {
         (!bits.is_multiple_of(7)).then(|| (0..bits % 5).map(move |at| Some((bits >> at) as i32)))
@@ -59,6 +64,7 @@ async fn table(key: &[&str]) -> (Fixture, Arc<Faulty>) {
         shape: Shape::new(Arc::new(define(&rows.schema(), &options).unwrap())),
         ..Fixture::new(&rows, &[])
     };
+    table.options.large_compression = compression;
     table.write(&rows).await.unwrap();
     (table, bucket)
 }
@@ -94,7 +100,8 @@ async fn rows_at_positions_are_those_of_a_whole_read_whether_or_not_pages_are_li
 
 #[tokio::test]
 async fn one_row_costs_a_page_of_each_column_and_damage_there_is_noticed() {
-    let (table, bucket) = table(&["id"]).await;
+    // Snappy leaves a random value's bytes as they are, to be found below.
+    let (table, bucket) = table_with(&["id"], Compression::SNAPPY).await;
     assert!(table.files[0].file.bytes > 8 << 20);
     bucket.take_counts();
     let row = read_at(&table, reader(&table), &[100_000]).await.unwrap();

@@ -145,7 +145,7 @@ impl<'a> Job<'a> {
         let target = settings.target_bytes;
         let is_one_file = plan::bytes(&plan.files) / 2 < target;
         let (schema, amends) = (reader.schema().clone(), plan::mostly_amends(&plan.files));
-        let usual = if amends { WriteOptions::of } else { WriteOptions::lasting };
+        let usual = if amends { WriteOptions::fleeting } else { WriteOptions::lasting };
         let options = WriteOptions {
             target_bytes: if is_one_file { target.saturating_mul(2) } else { target },
             store_row_ids: true,
