@@ -19,6 +19,7 @@ mod early;
 mod edits;
 mod engine;
 mod extreme;
+mod first_rows;
 mod frame;
 mod grants;
 mod grouping;

@@ -16,6 +16,7 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use ledgerline_expr::language::unwound;
 
+use crate::first_rows::tell_scans;
 use crate::running::{aside, run};
 use crate::stack::with_room;
 
@@ -31,7 +32,8 @@ pub async fn start(
     mut state: SessionState,
     plan: &LogicalPlan,
 ) -> Result<SendableRecordBatchStream> {
-    let (mut rows, mut plan) = (start_once(&mut state, plan).await?, with_room(|| plan.clone()));
+    let mut plan = with_room(|| tell_scans(plan.clone()))?;
+    let mut rows = start_once(&mut state, &plan).await?;
     let schema = rows.schema();
     let tries = async move {
         loop {

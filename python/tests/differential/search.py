@@ -32,7 +32,10 @@ class Report:
 def search(way, seed, count, lake, url=None):
     """`lake` must have no tables `t` and `s`, and is left so. `url` is that of its catalog."""
     chance, report, differing = random.Random(f"{way.__name__} {seed}"), Report(), []
-    tables = [Table.random("t", way.columns, 8, chance), Table.random("s", way.columns, 4, chance)]
+    tables = [
+        Table.random("t", way.columns, 8, chance, way.appends),
+        Table.random("s", way.columns, 4, chance),
+    ]
 
     @contextlib.contextmanager
     def stored(tables):

@@ -88,9 +88,9 @@ class Table:
     dead: list
 
     @classmethod
-    def random(cls, name, columns, size, chance):
+    def random(cls, name, columns, size, chance, count=4):
         """Each append draws on a few values of each column, so that bounds can rule files out."""
-        ids, appends = list(range(4 * size)), []
+        ids, appends = list(range(count * size)), []
         for first in ids[::size]:
             pools = {
                 it.name: chance.choices([*it.values, None], k=chance.randint(1, 3))
@@ -100,7 +100,8 @@ class Table:
                 {name: chance.choice(pool) for name, pool in pools.items()} for _ in range(size)
             ]
             appends.append([{"id": id, **row} for id, row in enumerate(rows, first)])
-        return cls(name, columns, chance.choice(PARTITIONINGS), appends, chance.sample(ids, size))
+        partition_by = chance.choice(PARTITIONINGS)
+        return cls(name, columns, partition_by, appends, chance.sample(ids, len(ids) // 4))
 
     def rows(self):
         return [row for rows in self.appends for row in rows]

@@ -33,6 +33,7 @@ class Way:
     """One seed's tables, `t` and `s`, as they are reached in one way. No case changes them."""
 
     columns = COLUMNS
+    appends = 4
 
     def __init__(self, lake, oracle, url):
         self.lake, self.oracle, self.url = lake, oracle, url
@@ -135,6 +136,17 @@ class CornerQuery(Query):
     @classmethod
     def case(cls, chance):
         return Grammar(chance, cls.columns).grow("corner_query")
+
+
+class FirstRows(Query):
+    """lake.sql({sql!r})"""
+
+    # With few files, a scan looks for no cutoff.
+    appends = 40
+
+    @classmethod
+    def case(cls, chance):
+        return Grammar(chance, cls.columns).grow("first_rows")
 
 
 class CornerChange(Change):

@@ -148,6 +148,16 @@ def test_joins_and_counts(both):
         assert sorted_rows(lake.sql(query).to_arrow()) == expected, query
 
 
+def test_joins_on_few_keys_of_any_type(both):
+    lake, oracle = both
+    for key in ["id", "note", "price", "note || 'x'"]:
+        for join in ["JOIN", "LEFT JOIN"]:
+            few = f"(SELECT {key} AS v FROM f WHERE id IN (1, 2, 11, 13, 8200, 59998)) z"
+            query = f"SELECT f.* FROM {few} {join} f ON v = {key}"
+            expected = sorted_rows(oracle.execute(query).to_arrow_table())
+            assert sorted_rows(lake.sql(query).to_arrow()) == expected, query
+
+
 def test_a_random_filter_draws_once_for_each_row(both):
     lake, where = both[0], "random() < 0.01 + id * 0"
     for result in lake.sql(f"SELECT * FROM f WHERE {where}"), lake.table("f").scan(where=where):

@@ -9,6 +9,7 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, RecordBat
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{cast, filter_record_batch, max, min};
 use arrow::datatypes::{DataType, Int64Type};
+use datafusion::common::hash_utils::{RandomState, create_hashes};
 use datafusion::common::{JoinSide, JoinType, NullEquality, Result, ScalarValue};
 use datafusion::datasource::source::DataSourceExec;
 use datafusion::logical_expr::{ident, lit};
@@ -21,8 +22,12 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::joins::utils::build_join_schema;
 use datafusion::physical_plan::projection::ProjectionExec;
-use ledgerline::Formula;
-use ledgerline_expr::filter_for;
+use futures::{StreamExt, TryFutureExt};
+use ledgerline::{Batches, Formula, Gone, LiveFile, TableView};
+use ledgerline_data::Reader;
+use ledgerline_expr::{NamedKeys, filter_for};
+use ledgerline_format::{Filter, IdSet};
+use tokio::sync::OnceCell;
 
 use super::Shares;
 use super::deal::Hand;
@@ -35,11 +40,14 @@ const MOST_LISTED: usize = 256;
 /// With this many rows for each key, the key's column is read first.
 const ROWS_A_RARE_KEY: usize = 1024;
 const MOST_BITS: u64 = 32 << 20;
+/// So about one row in this many passes by chance, where keys go by their hashes.
+const BITS_A_HASH: u64 = 4096;
 /// Steps that give the rows of their one input, in the same columns.
-const PASSING: [&str; 6] = [
+const PASSING: [&str; 7] = [
     "CoalescePartitionsExec",
     "CooperativeExec",
     "RepartitionExec",
+    "SortExec",
     "SpillingJoin",
     "Unsorted",
     "Watched",
@@ -122,16 +130,20 @@ impl Shares {
             return Ok(None);
         }
         let (mut narrower, mut condition) = (self.clone(), lit(true));
-        if (kind.is_signed_integer() || *kind == DataType::Date32)
+        let is_rare = count < rows / ROWS_A_RARE_KEY;
+        // To hash a row costs about as much as to join it, so it pays only by what is not read.
+        if (is_number(kind) || is_rare)
             && let Some(bits) = KeyBits::of(keys)?.map(Arc::new)
         {
-            let end = |end| ScalarValue::Int64(Some(end)).cast_to(kind).map(lit);
-            condition = ident(name).between(end(bits.low)?, end(bits.high)?);
-            if count < rows / ROWS_A_RARE_KEY {
-                let field = shape.column(name).map_err(to_datafusion)?;
-                narrower.reader = narrower.reader.sifting(vec![field.clone()], bits.clone());
+            if is_number(kind) {
+                let end = |end| ScalarValue::Int64(Some(end)).cast_to(kind).map(lit);
+                condition = ident(name).between(end(bits.low)?, end(bits.high)?);
+                narrower.joined.push((column, bits.clone()));
             }
-            narrower.joined.push((column, bits));
+            if is_rare {
+                let field = shape.column(name).map_err(to_datafusion)?;
+                narrower.reader = narrower.reader.sifting(vec![field.clone()], bits);
+            }
         }
         if count <= MOST_LISTED {
             let cells = keys.iter().flat_map(|keys| (0..keys.len()).map(move |row| (keys, row)));
@@ -140,6 +152,13 @@ impl Shares {
             condition = ident(name).in_list(list.collect::<Result<_>>()?, false);
         }
         let filter = filter_for(shape, &condition);
+        if is_rare
+            && self.view.gains_by_narrowing()
+            && let Some(hashes) = NamedKeys::new(shape, [&condition]).only_hashes()
+        {
+            let (view, filter, found) = (self.view.clone(), filter.clone(), OnceCell::new());
+            narrower.lookup = Some(Arc::new(Lookup { view, hashes, filter, found }));
+        }
         let narrow = |mut hand: Hand| {
             hand.files.retain(|live| filter.may_match(&live.file.bounds));
             hand
@@ -149,7 +168,35 @@ impl Shares {
     }
 }
 
+/// Keys to look up in the key index, once for all of a scan's partitions.
+#[derive(Debug)]
+pub struct Lookup {
+    view: TableView,
+    hashes: Vec<u128>,
+    filter: Filter,
+    /// The view that is narrowed to them, and its files.
+    found: OnceCell<(TableView, IdSet)>,
+}
+
+impl Lookup {
+    /// The live rows of some files that have those keys, and perhaps others.
+    pub fn read(self: Arc<Self>, reader: Reader, mut files: Vec<LiveFile>, gone: Gone) -> Batches {
+        let rows = async move {
+            let find = || async {
+                let view = self.view.narrowed(&self.hashes, &self.filter).await?;
+                let files = view.files(&self.filter).await?.iter().map(|live| live.id).collect();
+                ledgerline::Result::<_>::Ok((view, files))
+            };
+            let (view, holders) = self.found.get_or_try_init(find).await?;
+            files.retain(|live| holders.contains(live.id));
+            Ok(view.read_without(reader, files, gone))
+        };
+        rows.try_flatten_stream().boxed()
+    }
+}
+
 /// A bit for each whole number in the range of some keys. In a wide range, numbers share bits.
+/// A key of another type goes by its hash.
 #[derive(Debug)]
 pub struct KeyBits {
     low: i64,
@@ -161,10 +208,16 @@ pub struct KeyBits {
 impl KeyBits {
     /// None if there are no keys but nulls.
     fn of(keys: &[&ArrayRef]) -> Result<Option<Self>> {
+        let most_bits = match keys.iter().all(|keys| is_number(keys.data_type())) {
+            true => MOST_BITS,
+            false => {
+                keys.iter().map(|keys| keys.len() as u64 * BITS_A_HASH).sum::<u64>().min(MOST_BITS)
+            }
+        };
         let keys = keys.iter().map(|keys| numbers(keys)).collect::<Result<Vec<_>>>()?;
         let ends = keys.iter().filter_map(min).min().zip(keys.iter().filter_map(max).max());
         let Some((low, high)) = ends else { return Ok(None) };
-        let words = (high.abs_diff(low).min(MOST_BITS - 1) / 64 + 1).next_power_of_two();
+        let words = (high.abs_diff(low).min(most_bits - 1) / 64 + 1).next_power_of_two();
         let mut bits = Self { low, high, words: vec![0; words as usize] };
         for key in keys.iter().flatten().flatten() {
             let (word, bit) = bits.place(key);
@@ -204,6 +257,16 @@ impl Formula for KeyBits {
     }
 }
 
+fn is_number(kind: &DataType) -> bool {
+    kind.is_signed_integer() || *kind == DataType::Date32
+}
+
 fn numbers(values: &ArrayRef) -> Result<Int64Array> {
+    if !is_number(values.data_type()) {
+        let mut hashes = vec![0; values.len()];
+        create_hashes([values], &RandomState::with_seed(0), &mut hashes)?;
+        let hashes = hashes.into_iter().map(u64::cast_signed).collect();
+        return Ok(Int64Array::new(hashes, values.logical_nulls()));
+    }
     Ok(cast(values, &DataType::Int64)?.as_primitive::<Int64Type>().clone())
 }

@@ -1,5 +1,6 @@
 //! A table view as a source for DataFusion.
 
+mod cutoff;
 mod deal;
 mod joins;
 mod sieve;
@@ -33,9 +34,11 @@ use ledgerline_expr::language::with_one_nan;
 use ledgerline_expr::{NamedKeys, filter_for};
 use ledgerline_format::Filter;
 
+use self::cutoff::Planned;
+pub use self::cutoff::{First, FirstRows};
 use self::deal::{Hand, deal};
-use self::joins::KeyBits;
 pub use self::joins::narrowed_right;
+use self::joins::{KeyBits, Lookup};
 use self::statistics::estimate;
 use crate::invalid;
 
@@ -82,10 +85,7 @@ impl TableProvider for Provider {
         filters: &[Expr],
         limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>, DataFusionError> {
-        let names = self.0.shape().names();
-        let projected = |indexes: &[usize]| indexes.iter().map(|at| names[*at].clone()).collect();
-        let columns = projection.map_or_else(|| names.clone(), projected);
-        self.execution_plan(session, &columns, filters, limit).await
+        self.execution_plan(session, &self.names(projection), filters, limit).await
     }
 }
 
@@ -99,13 +99,31 @@ impl Provider {
         filters: &[Expr],
         limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>, DataFusionError> {
-        let filter =
+        self.plan(session, columns, filters, limit, None).await
+    }
+
+    fn names(&self, projection: Option<&[usize]>) -> Vec<String> {
+        let names = self.0.shape().names();
+        let projected = |indexes: &[usize]| indexes.iter().map(|at| names[*at].clone()).collect();
+        projection.map_or_else(|| names.clone(), projected)
+    }
+
+    async fn plan(
+        &self,
+        session: &dyn Session,
+        columns: &[String],
+        filters: &[Expr],
+        limit: Option<usize>,
+        first: Option<&FirstRows>,
+    ) -> Result<Arc<dyn ExecutionPlan>, DataFusionError> {
+        let mut filter =
             Filter::And(filters.iter().map(|expr| filter_for(self.0.shape(), expr)).collect());
         self.0.note_read(&filter);
         let reader = Reader::new(self.0.shape(), columns, None).map_err(to_datafusion)?;
         let named = self.0.gains_by_narrowing().then(|| NamedKeys::new(self.0.shape(), filters));
-        let view = match named.and_then(|named| named.only_hashes()) {
-            Some(hashes) => self.0.narrowed(&hashes, &filter).await.map_err(to_datafusion)?,
+        let hashes = named.and_then(|named| named.only_hashes());
+        let view = match &hashes {
+            Some(hashes) => self.0.narrowed(hashes, &filter).await.map_err(to_datafusion)?,
             None => self.0.clone(),
         };
         let view = view.cached();
@@ -116,14 +134,25 @@ impl Provider {
                 false => (view.plan_scan(&filter, &reader).await?, None),
             })
         };
-        let ((files, gone), count) = planned.await.map_err(to_datafusion)?;
-        let reader = sieve::sifting(&reader, view.shape(), filters, session).unwrap_or(reader);
+        let ((mut files, gone), count) = planned.await.map_err(to_datafusion)?;
+        let mut filters = filters.to_vec();
+        let scan = Planned { view: &view, files: &files, gone: &gone, filter: &filter };
+        if let Some(first) = first.filter(|_| hashes.is_none())
+            && let Some((cutoff, fewer)) =
+                first.narrow(scan, session).await.map_err(to_datafusion)?
+        {
+            filter = Filter::And(vec![filter, filter_for(view.shape(), &cutoff)]);
+            filters.push(cutoff);
+            files = fewer;
+        }
+        let reader = sieve::sifting(&reader, view.shape(), &filters, session).unwrap_or(reader);
         let mut statistics = estimate(self.0.shape(), reader.schema(), &files);
         statistics.num_rows = count.map_or(statistics.num_rows, |it| Precision::Exact(it as usize));
         let (statistics, joined) = (statistics.into(), Vec::new());
         let hands = deal(files, session.config().target_partitions()).into();
         let reader = reader.skipping(filter).paced();
-        let shares = Shares { view, reader, hands, gone, count, joined, statistics, limit };
+        let shares =
+            Shares { view, reader, hands, gone, count, joined, lookup: None, statistics, limit };
         Ok(DataSourceExec::from_data_source(shares))
     }
 }
@@ -139,6 +168,8 @@ struct Shares {
     count: Option<u64>,
     /// For some of its columns, the keys of the joins that they feed.
     joined: Vec<(usize, Arc<KeyBits>)>,
+    /// Present if one of those columns is the table's key, and its join has few.
+    lookup: Option<Arc<Lookup>>,
     statistics: Arc<Statistics>,
     limit: Option<usize>,
 }
@@ -158,9 +189,12 @@ impl DataSource for Shares {
         let hand =
             self.hands.get(share).ok_or_else(|| internal_datafusion_err!("no such share"))?;
         let reader = self.reader.clone().one_of(self.hands.len()).share(hand.share, hand.shares);
-        let batches = match self.count {
-            Some(count) => blank_rows(reader.schema().clone(), count),
-            None => self.view.read_without(reader, hand.files.clone(), self.gone.clone()),
+        let reader = if self.limit.is_none() { reader.eager() } else { reader };
+        let (files, gone) = (hand.files.clone(), self.gone.clone());
+        let batches = match (self.count, self.lookup.clone()) {
+            (Some(count), _) => blank_rows(reader.schema().clone(), count),
+            (None, Some(lookup)) => lookup.read(reader, files, gone),
+            (None, None) => self.view.read_without(reader, files, gone),
         };
         let joined = self.joined.clone();
         let batches = batches.map_err(to_datafusion).map(move |batch| {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::Schema;
 use datafusion::catalog::Session;
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::Expr;
@@ -25,7 +26,7 @@ pub fn sifting(
     session: &dyn Session,
 ) -> Option<Reader> {
     let steady = filters.iter().filter(|filter| !filter.is_volatile());
-    let all = conjunction(steady.cloned().map(unnormalize_col))?;
+    let all = conjunction(steady.cloned())?;
     let place = |name| shape.schema().index_of(name).ok();
     let places = all.column_refs().into_iter().map(|column| place(&column.name));
     let places = Vec::from_iter(places.collect::<Option<BTreeSet<_>>>()?);
@@ -33,13 +34,20 @@ pub fn sifting(
         return None;
     }
     let fields = places.iter().map(|place| shape.definition().fields[*place].clone()).collect();
-    let schema = DFSchema::try_from(shape.schema().project(&places).ok()?).ok()?;
-    let test = Test(session.create_physical_expr(all, &schema).ok()?);
+    let test = Test::of(all, &shape.schema().project(&places).ok()?, session)?;
     Some(reader.clone().sifting(fields, Arc::new(test)))
 }
 
 #[derive(Debug)]
-struct Test(Arc<dyn PhysicalExpr>);
+pub struct Test(Arc<dyn PhysicalExpr>);
+
+impl Test {
+    /// For batches of these columns, if the condition needs nothing else.
+    pub fn of(condition: Expr, columns: &Schema, session: &dyn Session) -> Option<Self> {
+        let columns = DFSchema::try_from(columns.clone()).ok()?;
+        session.create_physical_expr(unnormalize_col(condition), &columns).ok().map(Self)
+    }
+}
 
 impl Formula for Test {
     fn evaluate(&self, batch: &RecordBatch) -> Result<ArrayRef> {
