@@ -72,6 +72,11 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [manifest.md](manifest.md): listing ten million files, with checkpoints that write only what changed.
 - [cache.md](cache.md): one cache of footers and chunks, and what it must never hide or keep.
 - [everyday-calls.md](everyday-calls.md): each call and TPC-H beside the peers, queries that start early, and scans that read less.
+- [first-rows.md](first-rows.md): `ORDER BY` with a `LIMIT`, `min` and `max`, by a cutoff that a live row gives.
+- [joins-on-few-keys.md](joins-on-few-keys.md): a join asks the key index, and sifts any type by its hash.
+- [fetching-ahead.md](fetching-ahead.md): a cold scan's depth grows, on one budget of bytes.
+- [large-writes.md](large-writes.md): zstd and fewer dictionaries for loads, and why there is no new encoding.
+- [many-columns.md](many-columns.md): what grew with the square of the columns, and what still does.
 - [data-path.md](data-path.md): rows to Parquet and back, and the damage that Parquet's decoder does not notice.
 - [row-changes.md](row-changes.md): deletes, upserts and overwrites by row id.
 - [changes-by-key.md](changes-by-key.md): upserts that read nothing, and what it takes to keep every reader exact until they are resolved.

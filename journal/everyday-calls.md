@@ -25,7 +25,7 @@ In each of the last four rows, one change was switched off.
 That check is what makes a read fresh, so it stays. A query now starts on the versions that its handle last saw, if those tables were quiet, while the snapshot is read.
 Its rows are given out only if the snapshot has exactly those versions. A wrong guess wastes the work of those two rounds, and a result that nobody reads within 100 ms is stopped.
 
-**Joins' keys.** A hash join gathers its left side before it starts its right. It then hands the right side's scan its keys, by which that skips files and row groups, and for whole numbers and dates single rows.
+**Joins' keys.** A hash join gathers its left side before it starts its right. It then hands the right side's scan its keys, by which that skips files and row groups, and for whole numbers and dates single rows. [Other types came later](joins-on-few-keys.md).
 It is our own short walk of the plan. DataFusion's dynamic filters would need its second pushdown of filters, which is off, and would have to survive our join that spills.
 
 **A filter's columns first.** If under one row in 64 passes, only those rows of the other columns are decoded, and in a table with a key only their pages are fetched.
