@@ -22,6 +22,18 @@ The exporter goes by its pin's id. It first went by the name, so one that woke a
 
 A name that is taken is refused. To export the old pin in silence would give old rows to someone who asked for today's.
 
+## What it takes
+
+These are three runs of the command each, in a debug build, on one node of our store with the `s3` latencies. The machine's load was 110 to 130 on 32 cores, so trust the requests more than the times. DuckDB's counts and sums of the large exports were right.
+
+| Table | Seconds | Of the processor | Puts | Gets | It wrote |
+|---|--:|--:|--:|--:|---|
+| 1,000 rows in one small file | 1.3-1.5 | 0.1 | 14-17 | 71-77 | 4 objects, 6 kB |
+| A million rows in 5,000 files | 1.9-2.1 | 0.4 | 19-21 | 82-88 | 8 objects, 197 kB |
+| The same with a key deleted in every file, and not yet resolved | 8-21 | 11-12 | about 5,270 | about 5,180 | 5,013 objects, 7 MB |
+
+So files cost little, but each that has a dead row takes a put. No run took over 240 MB of memory.
+
 ## Where it meets other features
 
 The tests are in `python/tests/engines/test_export.py`.

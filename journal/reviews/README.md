@@ -74,3 +74,5 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [Dated resolves, counts, and merges by the key index](resolves-and-merges-by-index.md)
 - [Closings, staged rows and overload, under faults](closings-staging-and-overload.md)
 - [Grants, by users of the catalog](grants.md)
+- [Sharded resolves](sharded-resolves.md)
+- [Exports, and the check of a bucket](export-and-check-bucket.md)
