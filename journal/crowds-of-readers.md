@@ -21,6 +21,16 @@ Its ten subscribers want 700 MB a second. No relay can send even three copies, a
 
 The passing relay shows a reader's voucher. I first meant to use the grant by which relays ask each other for verdicts, but that proves a right to write, so anyone who may only write could have read the table.
 
+`hot_plans.rs` counts each relay's replies in simulated time, with six relays. Each reader is a new handle, so each calls the table's relay once, and gets a few bytes if it is sent on. One run each.
+
+| Reads a second | The table's relay sends, in MB a second | Each other relay | Reads wait, p50 / p99 in ms |
+|---|--:|--:|---|
+| 300, before | 33 | 8 | 119 / 204 |
+| 2,100, after | 27 | 98 | 133 / 233 |
+
+At 2,100 the first row would have been about 230 by arithmetic. Of the 27, about 11 is what that relay still serves itself, and the rest goes mostly to its five peers.
+The second call costs the p99 about 30 ms, which is the wait for a shared call and two hops.
+
 ## Subscribers
 
 A passing relay is one subscriber of the table's, and keeps the last five seconds. A subscriber that it does not reach gets a feed that this relay reads from the bucket, so laggards add nothing to the table's relay either.
@@ -45,12 +55,16 @@ A part that was undecided for over a second led there too, since the lake's summ
 
 A maintainer goes to the bucket all the same. Otherwise upkeep would stop just when readers crowd, and make each read dearer.
 
+**On separate machines this shrank the herd, and did not end it.** These are single runs, on hosts that others shared. At 30% of `fleet` the busiest relay sent 99 MB a second, where it had sent 216, and a read took 3.5 to 4.3 ms of its reader's processor.
+The full size still collapsed in 3 s. Analysts made 18,400 gets a second of the lake log, and fetched its root at 88 MB a second. They also asked for beacons 16,100 times a second, and 40% of those gets were throttled.
+From reading, a beacon that cannot be had counts as none while the bucket answers, so those callers take slow relays for dead, and the rules above no longer hold them back. Relays fetched that root 96 times a second too, and the cause of that was not found.
+
 **With no relay alive, some calls still read every name:** a pin, a name with no true label, and a transaction that reads. A table's latest version, an old one and a snapshot need only labels.
 A pin's label and its tables' own logs would nearly do, since a name goes last. But after a repair and a failed put of the label, that would give the wrong pin. An index of names beside the root would do it all, and is not built.
 
 ## Where it meets other features
 
-A passed head is the table's relay's own report, and passed commits are its own replies. So most features meet nothing new. Two relays in three send readers on in every seed of the simulation, and every other one does in the black-box check.
+A passed head is the table's relay's own report, and passed commits are its own replies. So most features meet nothing new. Two relays in three send readers on in every seed of the simulation, and every other one does in the black-box check, where that runs with vouchers. No counter there shows that it happened.
 
 | With | | Tested by |
 |---|---|---|
@@ -61,6 +75,6 @@ A passed head is the table's relay's own report, and passed commits are its own 
 | Vacuum, erasure and pins | Each report has the fence, the floors and the pins of its own look. A passing relay keeps commits for seconds, and sections for as long as they are the newest | The simulation |
 | Subscribers | Above | `scenarios/crowded.rs` |
 | Backup and repair | A copy's vouchers fail at every relay. A section is named by its last commit, and a window goes by a commit's time, so a version that is given again is not mistaken | The model, and the simulation's lost segments |
-| The catalog and the connectors | They read through the same handle | The black-box check, for the catalog |
+| The catalog and the connectors | They read through the same handle | Not tested |
 | Read-only callers | Each relay judges the caller's own voucher, even before it sends one on | `scenarios/crowded.rs` |
 | A lake with no relay, or one | Nobody is sent on | The existing tests |

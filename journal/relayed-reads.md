@@ -46,7 +46,7 @@ Shared work counts for whoever began it. So a log that a reader opens is free to
   The machine was full, and the relays' threads got only half a core each, so this needs a quiet run.
 - I tried turning new reads away while the threads were over 10 ms behind ("Shed new reads while a relay's threads are behind"). In one run, on a machine that was fuller still, reads fell by 44% and commits by 40%, and neither recovered. It was taken out.
 - **With no relay,** a new process's read of `storm`'s table made 19 to 147 requests, and 39 at the median. The probes after a summary have had fewer copies since, which is unmeasured. A quiet table takes 11 to 16, but 49 if 28 commits follow its checkpoint.
-- Of a reader's time, decoding the head is 28% and the manifest 22%. The head's queue is not stored by column, and each recent commit becomes a whole `Change`.
+- Of a reader's time, decoding the head was 28% and the manifest 22%. [Both have since been cut](hot-plans.md).
 - A look at a table that is not held could skip the receipts, as a holder's does. That saves two gets, but a lost segment would go unnoticed for 4 s, so it was not done.
 
 ## Who may ask

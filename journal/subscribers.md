@@ -25,6 +25,8 @@ Sending decoded rows would save that, for over twice the bytes, where the relay 
 One run of 30 s on a quiet machine gave a p99 of 250 ms, which is the limit itself. Its writers had 167, and 122 when warm, so they missed `storm`'s limits. The cause was not found.
 The relay encoded each subscriber's reply apart, on the threads that commit, and a burst is 250 MB of those. [It now encodes each once.](ceiling.md)
 
+The subscribers of a busy table are now [spread over the other relays, or fetch from the store](crowds-of-readers.md#subscribers).
+
 ## Where a place is saved
 
 None of the losers was built.

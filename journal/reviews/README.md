@@ -76,3 +76,4 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [Grants, by users of the catalog](grants.md)
 - [Sharded resolves](sharded-resolves.md)
 - [Exports, and the check of a bucket](export-and-check-bucket.md)
+- [Aborting only the attempts that are stuck](stuck-attempts.md)
