@@ -34,6 +34,8 @@ A warm load is one look at its table's head. To read the lake log first would do
 The lease may allow, but only a fresh head refuses. I took that to mean that no grant need wait. But a reader who is granted `write` is not refused: it is lent keys that only read. So those grants wait too, and the lease was halved from a second.
 The renewals first shared the log's one refresh, and a listing then waited behind them: 99 ms against 69 ms in a debug build. They now use a look of their own.
 
+[The manual](../docs/access.md#what-it-costs) has the figures. A user's first load of a table borrows its keys beside the look, so it is hardly slower than a warm one. With their own look, the renewals no longer slow a listing.
+
 ## One way in
 
 The router has no state. A handler gets a `Gate`, and from that the catalog only by naming a right, so a route that forgets does not compile. The exceptions are named for what they are: `for_anyone` and `to_commit`.
@@ -87,6 +89,11 @@ What the real clients taught:
 | No relay | The tests have none, and the benchmark has one | |
 
 No rule of commits, reads or cleanup changed, so the model and the simulation have no grants. `test_no_fault_lets_a_load_outlast_a_revocation_or_miss_a_grant` checks the lease from outside, while catalogs and nodes are killed and frozen.
+
+## After the attack
+
+[It](reviews/grants.md) found five things. The keys of an adopted table were narrowed, as above. A view is now lent no keys, and a change is logged before it begins as well as after.
+Uploads with odd names are a known issue: a policy cannot name control characters. A grant on a namespace that does not exist is kept, since that is how somebody is allowed to create it. The attack was not run again on these fixes, but each has a test.
 
 ## Left
 
