@@ -203,8 +203,16 @@ pub struct Fault {
     #[serde(flatten)]
     pub blow: Blow,
     /// How long a freeze lasts, or how long after a relay is killed another starts. 0 is never.
+    /// Restarts are spread over this long.
     #[serde(default)]
     pub for_s: f64,
+}
+
+impl Fault {
+    /// When this restart comes to one of so many relays.
+    pub fn turn_of(self, relay: usize, relays: usize) -> f64 {
+        self.at_s + self.for_s * relay as f64 / relays as f64
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -212,6 +220,8 @@ pub struct Fault {
 pub enum Blow {
     Kill(Victim),
     Freeze(Victim),
+    /// Only of `relays`: each in turn is told to stop, and another takes its place.
+    Restart(Victim),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -233,15 +243,21 @@ pub enum Victim {
     Zone,
 }
 
+pub const RESTART: Blow = Blow::Restart(Victim::Relays);
+
 impl Blow {
     pub fn victim(self) -> Victim {
-        let (Self::Kill(victim) | Self::Freeze(victim)) = self;
+        let (Self::Kill(victim) | Self::Freeze(victim) | Self::Restart(victim)) = self;
         victim
     }
 
     /// Such as `kill_relay`.
     pub fn name(self) -> String {
-        let verb = if matches!(self, Self::Kill(_)) { "kill" } else { "freeze" };
+        let verb = match self {
+            Self::Kill(_) => "kill",
+            Self::Freeze(_) => "freeze",
+            Self::Restart(_) => "restart",
+        };
         format!("{verb}_{:?}", self.victim()).to_lowercase()
     }
 }
@@ -304,6 +320,11 @@ impl Workload {
             "writers in Java only append, to one table at a time, and keep their handles"
         );
         ensure!(self.subscribers.count == 0 || only_appends, "subscribers need appends alone");
+        let restarts = self.faults.iter().filter(|it| matches!(it.blow, Blow::Restart(_)));
+        ensure!(
+            restarts.enumerate().all(|(number, it)| number == 0 && it.blow == RESTART),
+            "only relays can be restarted, and only once"
+        );
         if self.changes_by_key() { self.validate_changes() } else { Ok(()) }
     }
 

@@ -5,10 +5,12 @@ use serde::{Deserialize, Serialize};
 use super::scanner::SCANNERS;
 use crate::plan::Plan;
 use crate::schedule::{chance, poisson};
-use crate::workload::{Blow, Victim};
+use crate::workload::{Blow, RESTART, Victim};
 
 /// Merges and upkeep are each spread over this many.
 const BATCH_PROCESSES: usize = 4;
+/// A relay that is restarted is away for this long.
+const AWAY_S: f64 = 1.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
@@ -101,9 +103,12 @@ pub fn cast(Plan { workload, seed, .. }: &Plan) -> Vec<Part> {
 
     let kills = workload.faults.iter().filter(|it| it.blow == Blow::Kill(Victim::Relay));
     let restarts = kills.filter(|kill| kill.for_s > 0.0).map(|kill| kill.at_s + kill.for_s);
+    let relays = workload.commit.relays;
+    let rolling = workload.faults.iter().filter(|it| it.blow == RESTART);
+    let rolling = rolling.flat_map(|it| (0..relays).map(|at| it.turn_of(at, relays) + AWAY_S));
     // A shortened run may be over before some are due.
-    let restarts = restarts.filter(|due| *due < workload.duration_s);
-    let successors = restarts.zip(workload.commit.relays..);
+    let restarts = rolling.chain(restarts).filter(|due| *due < workload.duration_s);
+    let successors = restarts.zip(relays..);
     let successors = successors.map(|(due, index)| Part { role: Role::Relay, index, of: 1, due });
 
     let (new, mut chance) = (&workload.newcomers, chance(*seed, "newcomers", 0));

@@ -55,7 +55,7 @@ pub fn counted(records: &Records) -> impl Iterator<Item = &Attempt> + Clone {
     let hit = |Attempt { began, ended }: &Attempt, struck: &Struck| {
         let over = match struck.fault.blow {
             Blow::Kill(_) => f64::INFINITY,
-            Blow::Freeze(_) => struck.at + struck.fault.for_s,
+            Blow::Freeze(_) | Blow::Restart(_) => struck.at + struck.fault.for_s,
         };
         began.scheduled < over && ended.as_ref().is_none_or(|ended| ended.at > struck.at)
     };

@@ -16,7 +16,8 @@ use crate::workload::{Blow, Fault, Victim};
 
 /// How long past the drain a process may take to end by itself.
 const LAST_SECONDS: f64 = 5.0;
-const ZONES: usize = 3;
+/// The last of every so many machines is in the zone that is lost.
+pub const ZONES: usize = 3;
 
 enum Event {
     Start(Part),
@@ -37,7 +38,7 @@ struct Driver<'a> {
     accountant: Accountant,
     progress: Progress,
     frozen: Vec<(Fault, u32)>,
-    /// Present once this machine counts as lost. Only its driver goes on, to hand in the records.
+    /// Present once this machine counts as lost. Its driver then only hands in the records.
     loss: Option<Struck>,
 }
 
@@ -59,7 +60,12 @@ pub async fn drive(plan: &Plan, folder: &Path, store: &mut Store, node: Option<u
     };
     driver.count_requests().await;
     for (at, event) in events(plan) {
-        plan.sleep_until(at).await;
+        // A lost machine writes down at once what it will never start, as it may be about to lose power.
+        match (&driver.loss, &event) {
+            (None, _) => plan.sleep_until(at).await,
+            (Some(_), Event::Start(_)) => {}
+            (Some(_), _) => continue,
+        }
         match event {
             Event::Start(part) => driver.start(part)?,
             Event::Strike(fault) => driver.strike(fault),
@@ -78,7 +84,7 @@ fn events(plan: &Plan) -> Vec<(f64, Event)> {
     let machines = plan.machines.saturating_sub(workload.store.machines).max(1);
     let apart = workload.commit.relay_machines.min(machines - 1);
     let machine_of = |number: usize, part: &Part| match part.role {
-        Role::Relay if apart > 0 => number % apart,
+        Role::Relay if apart > 0 => part.index % apart,
         _ => apart + number % (machines - apart),
     };
     let parts = cast(plan).into_iter().enumerate();

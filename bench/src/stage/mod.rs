@@ -7,7 +7,7 @@ mod progress;
 mod store;
 
 pub use counters::Counters;
-pub use drive::drive;
+pub use drive::{ZONES, drive};
 pub use flock::{
     allow_many_sockets, cpu_seconds, end_with_parent, free_memory_share, my_cpu_seconds, myself,
     peak_megabytes, resident_megabytes, signal,
