@@ -23,6 +23,8 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 use crate::descriptors::raise_limit;
 
 const MOST: u64 = 65_536;
+/// So many descriptors are left for the bucket and for files, or half of them if that is fewer.
+const RESERVED: u64 = 4096;
 /// A new connection must make its first request within this time.
 pub const FIRST_WORD: Duration = Duration::from_secs(30);
 /// A caller that takes no byte of what it is sent for this long is hung up on.
@@ -62,9 +64,9 @@ pub struct Connection {
 }
 
 impl Connections {
-    /// Leaves half of the process's descriptors for the bucket.
     pub fn new() -> Self {
-        Self::at_most((raise_limit() / 2).min(MOST) as usize)
+        let limit = raise_limit();
+        Self::at_most((limit - RESERVED.min(limit / 2)).min(MOST) as usize)
     }
 
     fn at_most(most: usize) -> Self {
