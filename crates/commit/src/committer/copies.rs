@@ -62,6 +62,8 @@ impl Stakes {
     pub fn hedging(self, segment: &Segment, excess: f64) -> Hedging {
         let has = |is_it: fn(&Record) -> bool| segment.records.iter().any(is_it);
         let least = match () {
+            // Many tables wait for these verdicts, and beside so much output their copies are few.
+            () if excess > 1.0 && has(|it| matches!(it, Record::Verdict(..))) => 9.0 * excess,
             // Every table with a closed part waits for the slowest of these, so they are never stinted.
             () if self.holds_up_part => 4.0 * excess,
             () if !has(|it| !matches!(it, Record::Note(_))) => return Hedging::Idle,
