@@ -11,6 +11,7 @@ mod file_backlog;
 mod gate;
 mod index;
 mod live_rows;
+mod merging;
 mod read_ahead;
 mod reporting;
 mod resolver;

@@ -15,10 +15,10 @@ use ledgerline_format::{Action, LogId, Position, Throttle};
 use ledgerline_log::{Floors, Head, Log, Need};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
-use tokio::time::{Instant, timeout_at};
 
 use super::file_backlog::FileBacklog;
 use super::gate::Gate;
+use super::merging::{keep_merging, merge_small_files, time_to_gather};
 use super::reporting::Outcomes;
 use super::resolver::{Backlog, Resolver};
 use super::room::Room;
@@ -43,7 +43,7 @@ pub struct Places {
     compactions: Gate,
     vacuums: Gate,
     /// For merges of small files, which must not wait for long rewrites.
-    light: Semaphore,
+    pub light: Semaphore,
     pub resolves: Semaphore,
     pub room: Room,
     pub limits: BacklogLimits,
@@ -63,6 +63,20 @@ impl Places {
             limits,
             report,
             outcomes,
+        }
+    }
+
+    /// Runs a table's compactor. If there is no place for that, and it need not wait as one that is
+    /// thorough `must`, it merges only the small files, and says that it has put the rest off.
+    pub async fn compact(
+        &self,
+        table: &Table,
+        compactor: &mut Compactor,
+        must: bool,
+    ) -> (Result<CompactReport>, bool) {
+        match self.compactions.enter(must).await {
+            Some(_place) => (compactor.run(|_, _| ()).await, false),
+            None => (merge_small_files(table, &self.light).await, true),
         }
     }
 
@@ -236,7 +250,7 @@ impl TableState {
 
             self.has_many_keys =
                 !definition.key.is_empty() && head.state.table.next_row >= MANY_KEYS;
-            let (busy, done) = oneshot::channel();
+            let (busy, done) = oneshot::channel::<()>();
             let owes_vacuum = &mut self.owes_vacuum;
             let Self { table, compactor, resolver, is_thorough, rests_until, file_backlog, .. } =
                 self;
@@ -273,7 +287,7 @@ impl TableState {
                 if !*is_thorough && is_auto_compacted(&definition) {
                     tokio::select! {
                         biased;
-                        merged = Box::pin(keep_merging(table, resolver, &places.light, done)) => merged,
+                        merged = Box::pin(keep_merging(table, || resolver.pause(), &places.light, done)) => merged,
                         never = Box::pin(FileBacklog::watch(file_backlog, table, places)) => match never {},
                     }
                 } else {
@@ -323,13 +337,8 @@ impl Tidying<'_> {
     ) -> Result<(Time, bool)> {
         let (logs, mut compacted, mut is_put_off) = (self.table.lake().logs(), Ok(()), false);
         if is_auto_compacted(definition) {
-            let done = match places.compactions.enter(self.is_thorough).await {
-                Some(_place) => self.compactor.run(|_, _| ()).await,
-                None => {
-                    is_put_off = true;
-                    merge_small_files(self.table, &places.light).await
-                }
-            };
+            let done;
+            (done, is_put_off) = places.compact(self.table, self.compactor, self.is_thorough).await;
             compacted = done.map(|done| report.compaction += done);
         }
         let latest = logs.log(self.table.id()).recent(Duration::MAX).await?;
@@ -349,36 +358,6 @@ impl Tidying<'_> {
         }
         compacted.map(|()| (latest.state.table.mark.time, is_put_off))
     }
-}
-
-/// By the head that is in hand.
-fn time_to_gather(table: &Table) -> Option<Duration> {
-    let logs = table.lake().logs();
-    schedule::time_to_gather(&*logs.log(table.id()).cached()?, logs.objects().now())
-}
-
-async fn merge_small_files(table: &Table, places: &Semaphore) -> Result<CompactReport> {
-    let _place = places.acquire().await;
-    table.light_compactor().run(|_, _| ()).await
-}
-
-/// Readers must not open all the small files that a stream writes during a long visit.
-async fn keep_merging(
-    table: &Table,
-    resolver: &Resolver,
-    places: &Semaphore,
-    mut done: oneshot::Receiver<()>,
-) -> CompactReport {
-    let (mut report, mut began) = (CompactReport::default(), Instant::now());
-    let pause = || time_to_gather(table).unwrap_or(Duration::MAX).min(resolver.pause());
-    while timeout_at(began + pause(), &mut done).await.is_err() {
-        began = Instant::now();
-        match merge_small_files(table, places).await {
-            Ok(merged) => report += merged,
-            Err(error) => tracing::warn!(%error, table = table.name(), "could not merge files"),
-        }
-    }
-    report
 }
 
 /// Finishes what a log's committers would have done, had they stayed.

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline::{Result, Table};
-use ledgerline_format::LogId;
+use ledgerline_format::{LogId, TableId};
 use ledgerline_health::reports;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio::time::{Instant, sleep};
 
+use super::merging::Helper;
 use super::schedule::SHORTEST_PAUSE;
 use super::share::Share;
 use super::table::TableState;
@@ -27,6 +28,8 @@ const OPENED_AT_ONCE: usize = 64;
 const OPENINGS_A_SECOND: f64 = 500.0;
 /// Relays that are silent for less than this may only be overloaded, and no load is added then.
 const RELAYS_MISSED_AFTER: Duration = Duration::from_secs(30);
+/// All maintainers compact a table that has so many writes a second.
+const FLOOD: u32 = 400;
 
 /// The task of one log.
 struct Watcher {
@@ -40,6 +43,8 @@ pub struct Watch {
     id: u64,
     tasks: JoinSet<()>,
     watchers: BTreeMap<LogId, Watcher>,
+    /// Its tasks for the flooded tables of others.
+    helpers: BTreeMap<TableId, AbortHandle>,
     stopping: watch::Sender<bool>,
     /// When a relay last answered, or else when it started.
     relays_heard: Instant,
@@ -49,9 +54,9 @@ pub struct Watch {
 
 impl Watch {
     pub fn new(maintainer: Maintainer, id: u64) -> Self {
-        let (tasks, watchers, stopping) = Default::default();
+        let (tasks, watchers, helpers, stopping) = Default::default();
         let (relays_heard, openings) = (Instant::now(), Arc::new(Semaphore::new(0)));
-        Self { maintainer, id, tasks, watchers, stopping, relays_heard, openings }
+        Self { maintainer, id, tasks, watchers, helpers, stopping, relays_heard, openings }
     }
 
     /// The lake's tables.
@@ -142,14 +147,29 @@ impl Watch {
         Watcher { task, is_busy }
     }
 
-    /// Cuts short the rest of the tables that relays say are busy.
+    /// Cuts short the rest of its tables that relays say are busy, and helps with any that is flooded.
     async fn wake_busy(&mut self) {
         let busiest = self.maintainer.0.lake.router().busiest().await;
         if busiest.is_some() {
             self.relays_heard = Instant::now();
         }
-        let watchers = busiest.iter().flatten().filter_map(|log| self.watchers.get(log));
-        watchers.for_each(|watcher| watcher.is_busy.notify_one());
+        self.helpers.retain(|_, task| !task.is_finished());
+        for (log, rate) in busiest.into_iter().flatten() {
+            match (self.watchers.get(&log), log) {
+                (Some(watcher), _) => watcher.is_busy.notify_one(),
+                (None, LogId::Table(table)) if rate >= FLOOD => self.help_with(table),
+                (None, _) => {}
+            }
+        }
+    }
+
+    fn help_with(&mut self, id: TableId) {
+        let lake = &self.maintainer.0.lake;
+        let head = lake.logs().lake().cached().filter(|_| !self.helpers.contains_key(&id));
+        let Some(name) = head.as_ref().and_then(|it| it.state.catalog.name_of(id)) else { return };
+        let rest = Rest { is_busy: Arc::default(), stopped: self.stopping.subscribe() };
+        let task = self.maintainer.clone().help(lake.table_by_id(id, name), rest);
+        self.helpers.insert(id, self.tasks.spawn(task));
     }
 
     /// Waits for the chores under way, and lets no other begin.
@@ -203,6 +223,26 @@ impl Maintainer {
             backoff = pause.map_or(AFTER_MANY_FAILURES.min(backoff * 2), |_| AFTER_FAILURE / 2);
             let least = pause.map_or(Duration::MAX, |_| SHORTEST_PAUSE);
             if rest.wait(self.jitter(pause.unwrap_or(backoff)), least).await {
+                return;
+            }
+        }
+    }
+
+    /// Ends with the flood, or at a failure, which the table's own maintainer will meet and report.
+    async fn help(self, table: Table, mut rest: Rest) {
+        let (name, mut helper) = (table.name().to_owned(), Helper::new(table));
+        loop {
+            let began = Instant::now();
+            let pause = match caught(Box::pin(helper.round(&self.0.places))).await {
+                Ok(Some(pause)) => self.jitter(pause).saturating_sub(began.elapsed()),
+                Ok(None) => return,
+                Err(error) => {
+                    tracing::warn!(table = name, %error, "could not merge files");
+                    rest.wait(AFTER_FAILURE, Duration::MAX).await;
+                    return;
+                }
+            };
+            if rest.wait(pause, Duration::MAX).await {
                 return;
             }
         }

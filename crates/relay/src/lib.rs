@@ -207,7 +207,7 @@ enum Reply {
     /// Come back after so long, and send nothing new until then.
     Full(Duration),
     News(Option<News>),
-    Logs(Vec<LogId>),
+    Logs(lookout::Rates),
     /// The table is gone, files and all.
     Gone,
     /// This object of a log is lost or damaged, and this call has had no effect.

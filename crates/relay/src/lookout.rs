@@ -34,6 +34,9 @@ const MOST_NAMED: usize = 1024;
 /// Once it is counting for so many logs, it halves the counts.
 const MOST_COUNTED: usize = 64 << 10;
 
+/// Logs, each with the requests that it has had in the last second.
+pub type Rates = Vec<(LogId, u32)>;
+
 /// How many requests a relay has lately had for each log.
 #[derive(Debug)]
 pub(super) struct Traffic(Mutex<Counts>);
@@ -45,7 +48,7 @@ struct Counts {
     by_log: BTreeMap<LogId, u32>,
     /// Of the span before.
     total: u32,
-    busiest: Vec<LogId>,
+    busiest: Rates,
     /// Requests since each log last counted as grown.
     growing: BTreeMap<LogId, u32>,
     grown: BTreeMap<LogId, Instant>,
@@ -71,6 +74,9 @@ impl Traffic {
         let mut counts = self.0.lock();
         let counts = counts.current();
         counts.calls += 1;
+        if let Request::Close { .. } | Request::Outcome(..) = request {
+            return;
+        }
         for log in parts.iter().map(|(table, ..)| LogId::from(*table)).chain([log]) {
             *counts.by_log.entry(log).or_default() += 1;
         }
@@ -82,14 +88,20 @@ impl Traffic {
 
     /// The logs that had more than one request in the last span, the busiest first.
     pub fn busiest(&self) -> Vec<LogId> {
+        self.0.lock().current().busiest.iter().map(|(log, _)| *log).collect()
+    }
+
+    /// The same, with their rates.
+    pub fn rates(&self) -> Rates {
         self.0.lock().current().busiest.clone()
     }
 
     /// The same, and then the others that have just [grown](GROWTH).
-    pub fn busiest_and_grown(&self) -> Vec<LogId> {
+    pub fn busiest_and_grown(&self) -> Rates {
         let mut counts = self.0.lock();
         let Counts { busiest, grown, .. } = &*counts.current();
-        busiest.iter().chain(grown.keys().filter(|log| !busiest.contains(log))).copied().collect()
+        let others = grown.keys().filter(|log| busiest.iter().all(|(it, _)| it != *log));
+        busiest.iter().copied().chain(others.map(|log| (*log, 0))).collect()
     }
 }
 
@@ -101,7 +113,7 @@ impl Counts {
             self.note_growth(&counts);
             counts.retain(|(_, count)| *count > 1);
             counts.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
-            self.busiest = counts.into_iter().take(MOST_WARMED).map(|(log, _)| log).collect();
+            self.busiest = counts.into_iter().take(MOST_WARMED).collect();
             self.began = Instant::now();
         }
         self
@@ -125,7 +137,7 @@ impl Counts {
 }
 
 impl Relays {
-    pub(crate) async fn busiest(self: &Arc<Self>) -> Option<Vec<LogId>> {
+    pub(crate) async fn busiest(self: &Arc<Self>) -> Option<Rates> {
         let roster = self.read_roster().await.ok()?;
         let ask = |relay| timeout(SPAN, self.ask_for_all_logs(relay, &Call::Busiest));
         let answers = join_all(Vec::from_iter(roster.relays.iter().map(ask))).await;
@@ -133,10 +145,11 @@ impl Relays {
     }
 
     async fn ask_for_logs(self: &Arc<Self>, relay: &Member, call: &Call) -> Option<Vec<LogId>> {
-        Some(self.ask_for_all_logs(relay, call).await?.into_iter().take(MOST_WARMED).collect())
+        let logs = self.ask_for_all_logs(relay, call).await?.into_iter().map(|(log, _)| log);
+        Some(logs.take(MOST_WARMED).collect())
     }
 
-    async fn ask_for_all_logs(self: &Arc<Self>, relay: &Member, call: &Call) -> Option<Vec<LogId>> {
+    async fn ask_for_all_logs(self: &Arc<Self>, relay: &Member, call: &Call) -> Option<Rates> {
         match self.call_with_rights(relay, call, &Delivery::default()).await {
             Ok(Some(Reply::Logs(logs))) => Some(logs),
             _ => None,

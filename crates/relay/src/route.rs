@@ -186,8 +186,8 @@ impl Router {
         &self.inbox
     }
 
-    /// The logs that the relays say are their busiest. None if no relay answers.
-    pub async fn busiest(&self) -> Option<Vec<LogId>> {
+    /// The logs that the relays say are their busiest, with their writes a second. None if no relay answers.
+    pub async fn busiest(&self) -> Option<Vec<(LogId, u32)>> {
         self.relays.as_ref()?.busiest().await
     }
 

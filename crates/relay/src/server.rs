@@ -248,7 +248,7 @@ impl Relay {
             Call::Busiest => Reply::Logs(self.traffic.busiest_and_grown()),
             Call::Joined => {
                 self.relays.reread_roster();
-                Reply::Logs(self.traffic.busiest())
+                Reply::Logs(self.traffic.rates())
             }
             Call::Ask { .. } => Reply::Ready,
             Call::Close(..) | Call::Read(_) | Call::Prove(_) | Call::Debut(_) => {

@@ -308,6 +308,40 @@ async fn two_relays_and_a_maintainer_add_under_seventeen_requests_a_second_to_an
     assert!(requests.load(Relaxed) < 17 * 240, "{} a second", requests.load(Relaxed) / 240);
 }
 
+#[tokio::test(start_paused = true)]
+async fn in_a_large_lake_all_maintainers_merge_a_flooded_tables_files_until_the_flood_ends() {
+    let (kit, options) = large_lake(0, 210).await;
+    let lake = || Lake::new(kit.bucket(), kit.env(), options.clone());
+    kit.start_relay("relay").await;
+    let all = [(); 3].map(|()| Maintainer::new(&lake()));
+    for maintainer in all.clone() {
+        tokio::spawn(async move { maintainer.run(std::future::pending()).await });
+    }
+    let reads_at_rest = async || {
+        sleep(5 * MINUTE).await;
+        let before = kit.wires.reads.load(Relaxed);
+        sleep(MINUTE).await;
+        kit.wires.reads.load(Relaxed) - before
+    };
+    let usual = reads_at_rest().await;
+    let (table, mut most) = (lake().table("t7").await.unwrap(), 0);
+    for tenth in 0..200 {
+        let appends = (0..50).map(|id| table.append(rows(&[(id, tenth)])));
+        tokio::join!(futures::future::try_join_all(appends), sleep(MINUTE / 600)).0.unwrap();
+        if tenth >= 80 && tenth % 5 == 0 {
+            let view = table.view(Target::Latest).await.unwrap();
+            most = most.max(view.log_view().totals().await.unwrap().files);
+        }
+    }
+    assert!(most < 1200, "{most} files");
+    let done = all.each_ref().map(|it| it.report().compaction);
+    assert!(done.iter().all(|it| it.files_removed > 1000 && it.conflicts == 0), "{done:?}");
+    assert_eq!(table.scan(ScanOptions::default()).await.unwrap().count().await, Ok(10_000));
+
+    let reads = reads_at_rest().await;
+    assert!(reads < usual + 30, "some still follow it: {reads} reads a minute, and {usual} before");
+}
+
 #[test]
 fn in_a_large_lake_a_table_that_turns_busy_is_soon_compacted_and_quiet_ones_can_wait() {
     on_each_seed(0..2, |seed| {
