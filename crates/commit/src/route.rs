@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use ledgerline_format::{Answer, LogId, Request, Result, Time};
+use ledgerline_format::{Answer, LogId, Request, Result, Time, TxnId};
 use ledgerline_log::Remote;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -39,6 +39,9 @@ pub trait Route: Debug + Send + Sync + 'static {
     fn remote(&self) -> Option<Arc<dyn Remote>> {
         None
     }
+
+    /// Waits while the far end is at work on this attempt at a transaction, and is getting on with it.
+    async fn outwait_attempt(&self, _txn: TxnId) {}
 
     /// Asks another process to close a log up to a time (R14), for one that may not write. False if
     /// none will. Otherwise the caller reads the log, and asks again if that time is still open.

@@ -5,6 +5,7 @@
 //! aborted, because it was slow or crossed another transaction, the next has the same request id.
 
 mod closing;
+mod laps;
 mod turns;
 mod window;
 
@@ -12,6 +13,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::{join_all, try_join_all};
 use ledgerline_format::{
     Answer, Ending, Error, LogId, Naming, Part, Position, Proposal, Request, Result, Ticket,
@@ -19,6 +21,7 @@ use ledgerline_format::{
 };
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
+use self::laps::{Laps, Phase};
 use self::turns::Stage;
 pub(crate) use self::turns::Turns;
 use crate::inspect::Checks;
@@ -41,6 +44,7 @@ struct Job<'a, 'b> {
     txn: &'a Transaction,
     inspection: Checks<'b>,
     delivery: &'a Delivery,
+    laps: &'a Laps,
     /// Whether to ask for brief tickets first. They pay only where many transactions meet.
     is_brief: bool,
     /// Whether its parts may be open. An inspection needs them to have their places.
@@ -54,13 +58,18 @@ impl Writer {
         &self,
         txn: Transaction,
     ) -> impl Future<Output = Result<Option<Ending>>> + use<> {
-        let (writer, turn) = (self.clone(), self.0.turns.window.take().await);
+        let (writer, laps) = (self.clone(), Laps::new(txn.writes.len()));
+        let turn = self.0.turns.window.take().await;
+        laps.end(Phase::Turn);
         async move {
-            let (began, mut work) = (Instant::now(), pin!(writer.coordinate(&txn)));
+            let (began, mut work) = (Instant::now(), pin!(writer.coordinate(&txn, &laps)));
             let window = &writer.0.turns.window;
             let ending = timeout(TURN.max(window.slow() * 5 / 4), &mut work).await;
             let put = writer.objects().congestion().unwrap_or(write_time(writer.objects()));
-            window.end(turn, began.elapsed(), put * MOST_WRITES, writer.objects().latest_puts());
+            let took = began.elapsed().saturating_sub(laps.behind_others());
+            let latest = Some(writer.objects().latest_puts()).filter(|it| !it.is_zero());
+            let quickest = latest.into_iter().chain(laps.quickest_part()).min();
+            window.end(turn, took, put * MOST_WRITES, quickest.unwrap_or(Duration::MAX));
             if let Ok(ending) = ending {
                 return ending;
             }
@@ -85,8 +94,8 @@ impl Writer {
         inspection: Checks<'_>,
         delivery: &Delivery,
     ) -> Result<Ending> {
-        let (mut attempt, job) =
-            (0, Job { txn, inspection, delivery, is_brief: false, may_open: false });
+        let (mut attempt, laps) = (0, &Laps::new(txn.writes.len()));
+        let job = Job { txn, inspection, delivery, laps, is_brief: false, may_open: false };
         loop {
             if inspection.is_none()
                 && let Some(ending) = self.offer(job).await?
@@ -112,10 +121,10 @@ impl Writer {
     ///
     /// Two relays that both went on coordinating would cross each other again and again. So after an
     /// abort it is offered to the lake log's relay, which makes an attempt before it offers it on.
-    async fn coordinate(&self, txn: &Transaction) -> Result<Option<Ending>> {
+    async fn coordinate(&self, txn: &Transaction, laps: &Laps) -> Result<Option<Ending>> {
         let (mut attempt, delivery) = (0, &Delivery::default());
         let may_open = self.should_open() && txn.naming.is_none();
-        let job = Job { txn, inspection: Checks::NONE, delivery, is_brief: true, may_open };
+        let job = Job { txn, inspection: Checks::NONE, delivery, laps, is_brief: true, may_open };
         loop {
             let (mut ending, was_placed) = self.try_once(job, &mut attempt).await?;
             if ending.is_none() && txn.is_hollow() {
@@ -147,6 +156,7 @@ impl Writer {
         attempt: &mut u32,
     ) -> Result<(Option<Ending>, bool)> {
         let (answers, was_placed) = self.attempt(job, *attempt).await?;
+        job.laps.report(*attempt, Ending::of(&answers).is_some());
         let aborted = answers.iter().filter_map(|answer| match answer {
             Answer::Aborted(last) => Some(*last),
             _ => None,
@@ -163,14 +173,15 @@ impl Writer {
         let tables: Arc<[_]> = job.txn.writes.iter().map(|(table, ..)| *table).collect();
         let since = self.since(id).await?;
         let part = Part { attempt, since, tables: tables.clone(), ..Part::default() };
-        let (began, sending) = (Instant::now(), self.0.turns.send(id, tables.clone()));
+        let began = Instant::now();
+        let sending = self.0.turns.send(id, tables.clone(), self.patience(job, attempt));
         let mut answers = self.place(job, &part, &sending.follows).await?;
-        sending.was_answered();
+        sending.calls();
+        job.laps.end(Phase::Parts);
         // The transactions ahead of this one will take about as long to place their parts as it did.
         let patience = (Instant::now(), PATIENCE.max(began.elapsed() * 3).min(PATIENCE * 8));
-        let deadline = self.closing_deadline();
         if answers.iter().any(|answer| matches!(answer, Answer::Open(_))) {
-            Box::pin(self.close_in_turn(job, &sending, &mut answers, deadline)).await?;
+            Box::pin(self.close_in_turn(job, &sending, &mut answers)).await?;
         }
         let is_placed = |answer: &Answer| matches!(answer, Answer::Placed(_));
         let was_placed = answers.iter().any(is_placed);
@@ -193,24 +204,28 @@ impl Writer {
             } else if may_commit != Ok(true) {
                 break (self.abort(proposal.subject).await?, may_commit);
             }
-            // Those behind it go by how far it and all ahead of it have got.
+            // Those behind it go by how far it and all ahead of it have got. If a coordinator before this
+            // one saved their parts first, it waits for their verdicts, and they must not wait for its own.
             let keep_pace = async {
-                sending.reach(Stage::Saved, deadline).await;
-                sending.reach(Stage::QuietClosed, deadline).await;
+                sending.reach(Stage::Saved).await;
+                sending.reach(Stage::QuietClosed).await;
                 std::future::pending().await
             };
+            sending.waits();
             let answer = tokio::select! {
                 biased;
                 answer = self.propose(proposal, patience, job.delivery) => answer?,
-                never = keep_pace, if job.may_open => never,
+                never = keep_pace => never,
             };
             match answer {
                 Answer::Unvouched => job.is_brief = false,
                 answer => break (verdict(answer), may_commit),
             }
+            sending.calls();
             Box::pin(self.ask_for_tickets(job, id, &mut answers, is_placed)).await?;
         };
         drop(sending);
+        job.laps.end(Phase::Verdict);
 
         let answers =
             try_join_all(tables.iter().zip(answers).map(async |(&table, answer)| match answer {
@@ -222,6 +237,7 @@ impl Writer {
             }));
         // The tables are told of an abort first, so that it holds them up no longer.
         let answers = answers.await;
+        job.laps.end(Phase::Versions);
         may_commit.and(answers).map(|answers| (answers, true))
     }
 
@@ -255,16 +271,20 @@ impl Writer {
     /// Sends all its parts at once.
     async fn place(
         &self,
-        Job { txn, delivery, is_brief, may_open, .. }: Job<'_, '_>,
+        Job { txn, delivery, laps, is_brief, may_open, .. }: Job<'_, '_>,
         part: &Part,
         follows: &[Option<TxnId>],
     ) -> Result<Vec<Answer>> {
-        let writes = txn.writes.iter().cloned().enumerate();
+        let (writes, began) = (txn.writes.iter().cloned().enumerate(), Instant::now());
         try_join_all(writes.map(|(index, (table, action, basis))| {
             let follows = follows.get(index).copied().flatten();
             let part = Part { open_in: may_open.then_some(table), ..part.clone() };
             let write = Write { follows, is_brief, ..txn.write(action, basis, Some(part)) };
-            self.submit(table.into(), Request::Write(write), delivery)
+            self.submit(table.into(), Request::Write(write), delivery).inspect_ok(move |answer| {
+                if let Answer::Placed(_) | Answer::Open(_) = answer {
+                    laps.note_part(began.elapsed());
+                }
+            })
         }))
         .await
     }
@@ -287,19 +307,15 @@ impl Writer {
         (began, patience): (Instant, Duration),
         delivery: &Delivery,
     ) -> Result<Answer> {
-        let (turns, ahead) = (&self.0.turns, Vec::from_iter(proposal.awaited()));
-        let _proposing = turns.propose(proposal.subject.txn);
+        let ahead = Vec::from_iter(proposal.awaited());
         let clear_the_way = async {
             let (mut due, mut round) = (began, 0);
             loop {
                 round += 1;
                 due += patience * round;
                 sleep_until(due).await;
-                // One that this process has proposed is only waiting too, and clears its own way.
-                let is_due = |part: &&Undecided| {
-                    part.txn.attempt.min(8) < round && !turns.is_proposing(part.txn)
-                };
-                join_all(ahead.iter().filter(is_due).map(|part| self.abort(*part))).await;
+                let is_due = |part: &&Undecided| part.txn.attempt.min(8) < round;
+                join_all(ahead.iter().filter(is_due).map(|part| self.abort_if_stuck(*part))).await;
             }
         };
         tokio::select! {
@@ -307,6 +323,18 @@ impl Writer {
             answer = self.submit(LogId::Lake, Request::Propose(proposal), delivery) => answer,
             never = clear_the_way => never,
         }
+    }
+
+    /// Waits while this process is at work on an attempt that has no verdict, and is not stuck.
+    pub async fn outwait_attempt(&self, txn: TxnId) {
+        self.0.turns.outwait(txn).await;
+    }
+
+    /// As [`Self::abort`], once neither this process nor its route knows the attempt to be getting on.
+    pub(crate) async fn abort_if_stuck(&self, part: Undecided) -> Result<Option<Verdict>> {
+        self.outwait_attempt(part.txn).await;
+        self.route().outwait_attempt(part.txn).await;
+        self.abort(part).await
     }
 
     /// A part's verdict, which is abort unless it had one. None if the lake has forgotten.

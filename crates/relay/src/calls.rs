@@ -39,9 +39,12 @@ impl Call {
             | Self::Prove(_)
             | Self::Debut(_) => Priority::Commit,
             Self::Read(read) if read.is_for_writer() => Priority::Commit,
-            Self::Submit { .. } | Self::Ping | Self::News(_) | Self::Busiest | Self::Joined => {
-                Priority::Urgent
-            }
+            Self::Submit { .. }
+            | Self::Outwait(_)
+            | Self::Ping
+            | Self::News(_)
+            | Self::Busiest
+            | Self::Joined => Priority::Urgent,
             _ => Priority::Read,
         }
     }

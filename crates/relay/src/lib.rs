@@ -41,7 +41,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use ledgerline_format::codec;
-use ledgerline_format::{Answer, Content, FileName, LogId, Request, TableId, Time};
+use ledgerline_format::{Answer, Content, FileName, LogId, Request, TableId, Time, TxnId};
 use serde::{Deserialize, Serialize};
 
 use self::known::Relays;
@@ -146,6 +146,8 @@ enum Call {
     Read(Read),
     /// Which verdicts have these parts got? Relays ask so, for their readers.
     Inquire(Inquiry),
+    /// Answer once you are not at work on this attempt, or it is stuck.
+    Outwait(TxnId),
     /// Hold these files for a part that is about to come.
     Stage(TableId, Vec<(FileName, Content)>),
     /// `forwarded` is set by a relay, so that two which disagree do not pass a request to and fro.
@@ -173,7 +175,7 @@ impl Call {
             }
             Self::Submit { log, .. } => vec![*log],
             Self::Stage(table, _) => vec![(*table).into()],
-            Self::Busiest | Self::Joined | Self::Inquire(_) => vec![LogId::Lake],
+            Self::Busiest | Self::Joined | Self::Inquire(_) | Self::Outwait(_) => vec![LogId::Lake],
             _ => Vec::new(),
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use ledgerline_bucket::Objects;
 use ledgerline_commit::{Delivery, MOST_LISTED_BYTES, Route, Writer};
-use ledgerline_format::{Action, Answer, Error, LogId, Request, Result, Time};
+use ledgerline_format::{Action, Answer, Error, LogId, Request, Result, Time, TxnId};
 use ledgerline_inbox::{Inbox, Use};
 use ledgerline_log::Remote;
 use tokio::time::{Instant, sleep_until};
@@ -129,6 +129,14 @@ impl Route for Router {
     fn remote(&self) -> Option<Arc<dyn Remote>> {
         let relays = self.relays.clone().filter(|relays| !relays.is_one())?;
         (!self.objects.bucket().is_folder()).then(|| Reader::new(self.objects.clone(), relays) as _)
+    }
+
+    async fn outwait_attempt(&self, txn: TxnId) {
+        let Some(relays) = &self.relays else { return };
+        if let Some(relay) = relays.owner(LogId::Lake).await {
+            let _ =
+                relays.call_with_rights(&relay, &Call::Outwait(txn), &Delivery::default()).await;
+        }
     }
 
     async fn ask_to_close(&self, log: LogId, time: Time) -> bool {

@@ -255,9 +255,16 @@ impl Relay {
                 return self.answer_anyone(None, call).await;
             }
             Call::Stage(table, files) => match self.staged.hold(table, files) {
-                true => Reply::Ready,
+                true => {
+                    self.prepare_for_part(table.into()).await;
+                    Reply::Ready
+                }
                 false => Reply::Busy,
             },
+            Call::Outwait(txn) => {
+                self.writer.outwait_attempt(txn).await;
+                Reply::Ready
+            }
             Call::Inquire(inquiry) => Reply::Rulings(self.reads.rule(inquiry).await?),
             Call::Submit { log, request, forwarded, .. } => {
                 self.submit(log, request, forwarded, place).await?
@@ -301,6 +308,21 @@ impl Relay {
                 Ok(Reply::Corrupt { key, problem })
             }
             answer => answer.map(Reply::Answer),
+        }
+    }
+
+    /// Makes the looks that a quiet log needs before a claim. Once its part has been sent, every
+    /// transaction behind that would wait for them. A failure is met again later.
+    async fn prepare_for_part(&self, log: LogId) {
+        if !self.relays.is_owner(log) {
+            return;
+        }
+        if !self.writer.logs().has_read(log) {
+            self.reads.open(log).await;
+        }
+        let log = self.writer.logs().log(log);
+        if let Some(head) = log.cached() {
+            let _ = log.recheck_for_claim(log.needed(&head)).await;
         }
     }
 

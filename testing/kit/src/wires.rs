@@ -34,6 +34,8 @@ pub struct Wires {
     has_closed: Notify,
     links: Mutex<BTreeMap<String, Arc<Link>>>,
     extra_delay: Mutex<Duration>,
+    /// The same for one relay.
+    slowness: Mutex<BTreeMap<String, Duration>>,
     /// What the relays say of their queues.
     pub queue: Mutex<Duration>,
     pub pings: AtomicU64,
@@ -77,6 +79,11 @@ impl Wires {
     /// Adds this to each way of the calls to come.
     pub fn delay(&self, extra: Duration) {
         *self.extra_delay.lock() = extra;
+    }
+
+    /// The same for the calls to one relay.
+    pub fn slow_down(&self, address: &str, extra: Duration) {
+        self.slowness.lock().insert(address.to_owned(), extra);
     }
 
     /// From now on the relay answers nothing, and none of its requests reaches the bucket.
@@ -134,7 +141,8 @@ impl Wires {
 
     async fn deliver<T>(&self, address: &str, serve: impl AsyncFnOnce(Arc<Relay>) -> T) -> T {
         let relay = || self.hosts.lock().get(address).map(|host| host.relay.clone());
-        let delay = Duration::from_millis(1) + *self.extra_delay.lock();
+        let slowness = self.slowness.lock().get(address).copied().unwrap_or_default();
+        let delay = Duration::from_millis(1) + *self.extra_delay.lock() + slowness;
         sleep(delay).await;
         let Some(serving) = relay() else { return std::future::pending().await };
         let reply = serve(serving).await;

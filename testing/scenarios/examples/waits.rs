@@ -13,20 +13,24 @@
 //! saved in each span of so many seconds), insist (1 is `Via::Relay`), hedge, narrow, near (1 adds
 //! no latency), kb (the length of each commit's file), carry (0 uploads it first), pack_kb, bursts
 //! (the share of the writers who also fire together every tenth second), zipf (the exponent of the
-//! benchmark's law for tables), most_tables (of a transaction, under that law), opens (0 opens no part), seed.
+//! benchmark's law for tables), most_tables (of a transaction, under that law), opens (0 opens no part),
+//! delay (ms each way, between callers and relays), slow (ms more for the last relay),
+//! noisy (the mean ms for which a sixth of the store's nodes are held up), seed.
+//! `RUST_LOG=ledgerline_commit::transaction=debug` prints the phases of each transaction.
 
 #![allow(clippy::unwrap_used, missing_docs)]
 
 mod common;
 
 use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
-use ledgerline_bucket::testing::Profile;
+use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_bucket::{Env, Hedging};
 use ledgerline_format::TableId;
 use ledgerline_kit::{Process, World, definition, edit};
@@ -78,6 +82,16 @@ fn choose(env: &Env, tables: &[TableId], home: Option<TableId>) -> Vec<TableId> 
         chosen.dedup();
     }
     chosen
+}
+
+/// Each key is on one of 48 nodes, so all copies of a request meet the same delay. That changes every 300 ms.
+fn slow_nodes(mean: Duration) -> impl Fn(Verb, &str) -> Option<Fault> + Clone {
+    let (began, hasher) = (Instant::now(), BuildHasherDefault::<DefaultHasher>::default());
+    move |_, key| {
+        let node = hasher.hash_one(key) % 48;
+        let draw = hasher.hash_one((node, began.elapsed().as_millis() / 300)) % 10_000 + 1;
+        (node < 8).then(|| Fault::Stall(mean.mul_f64(-(draw as f64 / 1e4).ln())))
+    }
 }
 
 /// One commit: its class, when it was due in seconds, and how long it waited in milliseconds.
@@ -156,6 +170,7 @@ async fn write(me: Process, via: Via, tables: Arc<[TableId]>, start: Instant) ->
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn main() {
+    tracing_subscriber::fmt::init();
     let profile = match () {
         () if setting("near", 0.0) > 0.0 => Profile::None,
         () if setting("narrow", 0.0) > 0.0 => Profile::S3Narrow,
@@ -178,6 +193,9 @@ async fn main() {
     for number in 0..setting("relays", 0.0) as usize {
         world.start_relay(&format!("r{number}")).await;
     }
+    let ms = |name| Duration::from_secs_f64(setting(name, 0.0) / 1e3);
+    world.wires.delay(ms("delay"));
+    world.wires.slow_down(&format!("r{}", setting("relays", 0.0) - 1.0), ms("slow"));
     sleep(Duration::from_secs(2)).await;
     world.take_counts();
 
@@ -193,6 +211,9 @@ async fn main() {
         let process = world.process(via);
         (process.clone(), tokio::spawn(write(process, via, tables.clone(), start)))
     }));
+    if setting("noisy", 0.0) > 0.0 {
+        world.script(slow_nodes(ms("noisy")));
+    }
     if setting("capacity", 0.0) > 0.0 {
         world.limit(setting("capacity", 0.0));
     }

@@ -41,8 +41,8 @@ use self::tactics::Move;
 pub use self::tactics::{Orders, Stance, Tactics, write_time};
 use self::throttle::Throttles;
 use self::upkeep::Upkeep;
-pub(crate) use self::watchdog::patience_with_parts;
-use self::watchdog::{ABORT_TIMEOUT, Watchdog};
+use self::watchdog::Watchdog;
+pub(crate) use self::watchdog::patience_with_calls;
 use crate::machine::{Action, Event, Machine, Notice, Number, Plan, Start};
 use crate::{Delivery, Waiter, Worker, Writer};
 
@@ -524,11 +524,8 @@ impl Committer {
         }
         for part in self.watchdog.begin_aborts() {
             self.writer.stats().aborts.fetch_add(1, Relaxed);
-            let writer = self.writer.clone();
-            self.start(async move {
-                let verdict = timeout(ABORT_TIMEOUT, writer.abort(part)).await;
-                Done::Abort(verdict.ok().and_then(Result::ok).flatten())
-            });
+            let abort = self.watchdog.abort(part);
+            self.start(async move { Done::Abort(abort.await) });
         }
     }
 }

@@ -5,8 +5,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::FutureExt;
 use ledgerline_format::{Answer, RequestId, Time, Undecided, Verdict};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::{Writer, write_time};
 
@@ -28,12 +29,19 @@ const REST: Duration = Duration::from_millis(20);
 /// How far the log's times may be from this process's.
 const SKEW: Duration = Duration::from_secs(2);
 /// An abort that has brought no verdict in this time is sent again.
-pub(super) const ABORT_TIMEOUT: Duration = Duration::from_secs(10);
+const ABORT_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// How long a first attempt's part may wait for its verdict. Aborting transactions that are merely slow
-/// would have them all start again, and be slower.
-pub(crate) fn patience_with_parts(writer: &Writer) -> Duration {
-    PATIENCE.max(writer.verdict_wait().usual() * 4).max(write_time(writer.objects()) * WRITES)
+/// How long one call of an attempt may take. Later attempts get longer, so that a slow transaction
+/// finishes in the end.
+pub(crate) fn patience_with_calls(writer: &Writer, attempt: u32) -> Duration {
+    PATIENCE.max(write_time(writer.objects()) * WRITES) * (1 + attempt.min(8))
+}
+
+/// How long its part may wait for its verdict. Aborting transactions that are merely slow would have
+/// them all start again, and be slower.
+fn patience_with_parts(writer: &Writer, attempt: u32) -> Duration {
+    let usual = writer.verdict_wait().usual() * 4 * (1 + attempt.min(8));
+    usual.max(patience_with_calls(writer, attempt))
 }
 
 pub(super) struct Watchdog {
@@ -55,6 +63,8 @@ struct Watch {
     due: Instant,
     /// When that was last asked for.
     aborted: Option<Instant>,
+    /// Whether it must give way to an older transaction, however well it is getting on.
+    is_wounded: bool,
 }
 
 impl Watchdog {
@@ -90,12 +100,10 @@ impl Watchdog {
 
     fn begin(&self, part: Undecided, written: Time, is_inherited: bool) -> Watch {
         let (objects, now) = (self.writer.objects(), Instant::now());
-        let patience = patience_with_parts(&self.writer);
-        // Later attempts get longer, so that a slow transaction finishes in the end.
-        let patience = patience * (1 + part.txn.attempt.min(8));
+        let patience = patience_with_parts(&self.writer, part.txn.attempt);
         let patience = patience + objects.env().jitter(patience / 8);
         let due = now + patience.saturating_sub(objects.now().since(written + SKEW));
-        Watch { since: now, is_inherited, due, aborted: None }
+        Watch { since: now, is_inherited, due, aborted: None, is_wounded: false }
     }
 
     /// `part` conflicts with a part of the transaction `waiting`. This is the wound-wait rule: an
@@ -103,9 +111,23 @@ impl Watchdog {
     pub fn blocks(&mut self, part: Undecided, waiting: RequestId) {
         if waiting < part.txn.request {
             let now = Instant::now();
-            let new = Watch { since: now, is_inherited: false, due: now, aborted: None };
-            self.watched.entry(part).or_insert(new).due = now;
+            let (is_inherited, is_wounded) = (false, true);
+            let new = Watch { since: now, is_inherited, due: now, aborted: None, is_wounded };
+            let watch = self.watched.entry(part).or_insert(new);
+            // An abort that was asked for before may be waiting for the part's coordinator.
+            watch.aborted = watch.aborted.filter(|_| watch.is_wounded);
+            (watch.due, watch.is_wounded) = (now, true);
         }
+    }
+
+    /// Gets the verdict on a part that [`Self::begin_aborts`] has named.
+    pub fn abort(&self, part: Undecided) -> impl Future<Output = Option<Verdict>> + use<> {
+        let writer = self.writer.clone();
+        let is_wounded = self.watched.get(&part).is_some_and(|watch| watch.is_wounded);
+        let abort = async move {
+            if is_wounded { writer.abort(part).await } else { writer.abort_if_stuck(part).await }
+        };
+        timeout(ABORT_TIMEOUT, abort).map(|verdict| verdict.ok()?.ok()?)
     }
 
     /// The verdicts on inherited parts that this process has read or written. Makes no request.

@@ -12,15 +12,18 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::Job;
+use super::laps::Phase;
 use super::turns::{Sending, Stage};
 use crate::Writer;
-use crate::committer::patience_with_parts;
+use crate::committer::patience_with_calls;
 
 /// A table is closed last if it has this many commits a second, and so large a part of the busiest's.
 const HOT: u32 = 100;
 const SHARE: u32 = 3;
 /// The busiest rate, and a crowd of transactions, are remembered for this long.
 const MEMORY: Duration = Duration::from_secs(2);
+/// Open parts hold up no lone write, so a slow relay may have this long before they are aborted.
+const PATIENCE_IF_OPEN: Duration = Duration::from_millis(1500);
 
 /// What a coordinator has lately seen of its load.
 #[derive(Debug, Default)]
@@ -50,10 +53,10 @@ impl Writer {
         crowded.is_some_and(|at| at.elapsed() < MEMORY)
     }
 
-    /// Until when an attempt whose parts have just been saved waits for those ahead.
-    pub(super) fn closing_deadline(&self) -> Instant {
-        // Their committers abort them soon afterwards, and it must be ready to follow.
-        Instant::now() + patience_with_parts(self) * 2 / 3
+    /// How long a call of this attempt may take before it counts as stuck.
+    pub(super) fn patience(&self, job: Job<'_, '_>, attempt: u32) -> Duration {
+        let least = if job.may_open { PATIENCE_IF_OPEN } else { Duration::ZERO };
+        least.max(patience_with_calls(self, attempt))
     }
 
     /// Gets a ticket, or else its ending, for each part whose answer is that it is open.
@@ -62,19 +65,25 @@ impl Writer {
         job: Job<'_, '_>,
         sending: &Sending<'_>,
         answers: &mut [Answer],
-        deadline: Instant,
     ) -> Result<()> {
         let is_open = |answer: &Answer| matches!(answer, Answer::Open(_));
         let is_quiet = |answer: &Answer| matches!(answer, Answer::Open(rate) if !self.0.turns.traffic.is_hot(*rate));
         // One that is bound to be aborted should hold nobody up.
         if answers.iter().all(|it| is_open(it) || matches!(it, Answer::Placed(_))) {
-            sending.reach(Stage::Saved, deadline).await;
-            self.ask_for_tickets(job, sending.txn, answers, is_quiet).await?;
+            sending.reach(Stage::Saved).await;
+            job.laps.end(Phase::PartsAhead);
+            sending.calls();
+            self.ask_for_tickets(job, sending.txn(), answers, is_quiet).await?;
+            job.laps.end(Phase::Closing);
             if answers.iter().any(is_open) {
-                sending.reach(Stage::QuietClosed, deadline).await;
+                sending.reach(Stage::QuietClosed).await;
+                sending.calls();
+                job.laps.end(Phase::ClosingAhead);
             }
         }
-        self.ask_for_tickets(job, sending.txn, answers, is_open).await
+        self.ask_for_tickets(job, sending.txn(), answers, is_open).await?;
+        job.laps.end(Phase::ClosingBusiest);
+        Ok(())
     }
 
     /// Asks for new tickets in place of the answers that are `chosen`.

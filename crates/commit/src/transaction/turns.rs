@@ -1,23 +1,38 @@
 //! What a coordinator knows of all its transactions together. None of it bears on safety.
+//!
+//! An attempt that is slow may be *stuck*, in a call of its own, or may only be waiting for those ahead.
+//! To abort one that waits gains nothing, and sends it to the back. Under load that feeds itself, until
+//! most attempts are aborted. So others wait for an attempt until it is stuck, and only then pass it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_format::{TableId, TxnId};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use super::closing::Traffic;
 use super::window::Window;
 
+/// An attempt counts as stuck after so many times its patience, whatever it waits for. Parts that have
+/// reached a table out of order may keep it waiting for ever later ones.
+const LONGEST: u32 = 2;
+
 #[derive(Debug, Default)]
 pub(crate) struct Turns {
     pub(super) window: Window,
     pub(super) traffic: Traffic,
-    /// The last attempt sent to each table, while it is under way.
-    last_sent: Mutex<BTreeMap<TableId, (TxnId, watch::Receiver<Stage>)>>,
-    proposing: Mutex<BTreeSet<TxnId>>,
+    attempts: Mutex<Attempts>,
+}
+
+/// Those that have no verdict yet.
+#[derive(Debug, Default)]
+struct Attempts {
+    all: BTreeMap<TxnId, Arc<Progress>>,
+    /// The last that was sent to each table.
+    last_sent: BTreeMap<TableId, Arc<Progress>>,
 }
 
 /// How far an attempt has got.
@@ -30,73 +45,119 @@ pub(super) enum Stage {
     Saved,
     /// It and they have closed their parts, but for those in the busiest tables.
     QuietClosed,
+    Ended,
+}
+
+#[derive(Debug)]
+struct Progress {
+    txn: TxnId,
+    /// With the time from which it is stuck.
+    stage: Mutex<(Stage, Instant)>,
+    changed: Notify,
+}
+
+impl Progress {
+    /// Waits until it has reached a stage, or is stuck.
+    async fn reaches(&self, wanted: Stage) {
+        loop {
+            let changed = self.changed.notified();
+            let (stage, stuck_at) = *self.stage.lock();
+            if stage >= wanted || stuck_at <= Instant::now() {
+                return;
+            }
+            let _ = timeout_at(stuck_at, changed).await;
+        }
+    }
 }
 
 impl Turns {
-    /// Gives an attempt the same place in the order of all its tables.
-    pub(super) fn send(&self, txn: TxnId, tables: Arc<[TableId]>) -> Sending<'_> {
-        let (stage, seen) = watch::channel(Stage::Sent);
-        let (mut last_sent, mut follows, mut ahead) = (self.last_sent.lock(), vec![], vec![]);
+    /// Gives an attempt the same place in the order of all its tables. It is stuck once a call of its
+    /// own has taken longer than `patience`.
+    pub(super) fn send(
+        &self,
+        txn: TxnId,
+        tables: Arc<[TableId]>,
+        patience: Duration,
+    ) -> Sending<'_> {
+        let now = Instant::now();
+        let (stage, changed) = (Mutex::new((Stage::Sent, now + patience)), Notify::new());
+        let progress = Arc::new(Progress { txn, stage, changed });
+        let (mut attempts, mut follows, mut ahead) = (self.attempts.lock(), vec![], vec![]);
+        attempts.all.insert(txn, progress.clone());
         for table in tables.iter() {
-            let last = last_sent.insert(*table, (txn, seen.clone())).filter(|it| it.0 != txn);
-            follows.push(last.as_ref().filter(|it| *it.1.borrow() == Stage::Sent).map(|it| it.0));
-            ahead.extend(last.map(|(_, stage)| stage));
+            let last = attempts.last_sent.insert(*table, progress.clone());
+            let last = last.filter(|it| it.txn != txn);
+            let unanswered = last.as_ref().filter(|it| it.stage.lock().0 == Stage::Sent);
+            follows.push(unanswered.map(|it| it.txn));
+            ahead.extend(last);
         }
-        Sending { turns: self, txn, tables, follows, ahead, stage }
+        let latest = now + patience * LONGEST;
+        Sending { turns: self, tables, follows, ahead, progress, patience, latest }
     }
 
-    pub(super) fn propose(&self, txn: TxnId) -> Proposing<'_> {
-        self.proposing.lock().insert(txn);
-        Proposing(self, txn)
-    }
-
-    pub(super) fn is_proposing(&self, txn: TxnId) -> bool {
-        self.proposing.lock().contains(&txn)
+    /// Waits while this process is at work on an attempt that has no verdict, and is not stuck.
+    pub(super) async fn outwait(&self, txn: TxnId) {
+        let Some(progress) = self.attempts.lock().all.get(&txn).cloned() else { return };
+        progress.reaches(Stage::Ended).await;
     }
 }
 
 /// An attempt that is under way.
 pub(super) struct Sending<'a> {
     turns: &'a Turns,
-    pub txn: TxnId,
     tables: Arc<[TableId]>,
     /// The part just before each of its own, if that had no answer yet.
     pub follows: Vec<Option<TxnId>>,
-    ahead: Vec<watch::Receiver<Stage>>,
-    stage: watch::Sender<Stage>,
+    ahead: Vec<Arc<Progress>>,
+    progress: Arc<Progress>,
+    patience: Duration,
+    latest: Instant,
 }
 
 impl Sending<'_> {
-    pub fn was_answered(&self) {
-        self.stage.send_replace(Stage::Answered);
+    pub fn txn(&self) -> TxnId {
+        self.progress.txn
     }
 
-    /// Reaches a stage once the attempts just ahead have reached it or ended, or else at the deadline.
-    pub async fn reach(&self, stage: Stage, deadline: Instant) {
-        for ahead in self.ahead.iter().filter(|it| *it.borrow() < stage) {
-            let mut ahead = ahead.clone();
-            let _ = timeout_at(deadline, ahead.wait_for(|it| *it >= stage)).await;
+    fn note(&self, stage: Stage, stuck_at: Option<Instant>) {
+        let mut now = self.progress.stage.lock();
+        *now = (now.0.max(stage), stuck_at.unwrap_or(now.1).min(self.latest));
+        drop(now);
+        self.progress.changed.notify_waiters();
+    }
+
+    /// It is about to make calls of its own.
+    pub fn calls(&self) {
+        self.note(Stage::Answered, Some(Instant::now() + self.patience));
+    }
+
+    /// It is about to wait for others.
+    pub fn waits(&self) {
+        self.note(Stage::Answered, Some(self.latest));
+    }
+
+    /// Reaches a stage once each of the attempts just ahead has reached it, or is stuck.
+    pub async fn reach(&self, stage: Stage) {
+        self.waits();
+        for ahead in &self.ahead {
+            ahead.reaches(stage).await;
         }
-        self.stage.send_modify(|it| *it = stage.max(*it));
+        self.note(stage, None);
     }
 }
 
 impl Drop for Sending<'_> {
     fn drop(&mut self) {
-        let mut last_sent = self.turns.last_sent.lock();
+        self.note(Stage::Ended, None);
+        let Attempts { all, last_sent } = &mut *self.turns.attempts.lock();
+        let is_mine = |it: &Arc<Progress>| Arc::ptr_eq(it, &self.progress);
+        if all.get(&self.txn()).is_some_and(is_mine) {
+            all.remove(&self.txn());
+        }
         for table in self.tables.iter() {
-            if last_sent.get(table).is_some_and(|(last, _)| *last == self.txn) {
+            if last_sent.get(table).is_some_and(is_mine) {
                 last_sent.remove(table);
             }
         }
-    }
-}
-
-/// An attempt that waits only for its verdict.
-pub(super) struct Proposing<'a>(&'a Turns, TxnId);
-
-impl Drop for Proposing<'_> {
-    fn drop(&mut self) {
-        self.0.proposing.lock().remove(&self.1);
     }
 }

@@ -26,6 +26,8 @@ const LOADED: u32 = 4;
 const LASTING_BACKLOG: Duration = Duration::from_secs(30);
 /// A shorter wait for a turn is that of a burst.
 const LONG_WAIT: Duration = Duration::from_secs(5);
+/// While transactions wait for turns on a sound store, each that ends in good time adds so many.
+const CATCHING_UP: usize = 3;
 /// The unloaded time is a running mean of about so many transactions.
 const MEMORY: u32 = 16;
 
@@ -84,14 +86,14 @@ impl Window {
     /// Ends a turn. While they are in demand a quick one adds another, and a round of slow ones halves them.
     ///
     /// Any time beyond the `longest` that the store's speed explains was a wait for a table.
-    /// The latest puts have taken `put`.
+    /// The latest puts, or else the quickest of its own, have taken `put`.
     pub fn end(&self, turn: Turn, took: Duration, longest: Duration, put: Duration) {
         let state = &mut *self.state.lock();
         let is_unloaded = turn.was_unloaded && self.taken(state) <= *TURNS.start();
         if took < state.unloaded / 2 || is_unloaded {
             state.unloaded = (state.unloaded * (MEMORY - 1) + took.min(longest)) / MEMORY;
         }
-        state.prompt += usize::from(took <= PROMPT || !put.is_zero() && put <= PROMPT_PUT);
+        state.prompt += usize::from(took <= PROMPT || put <= PROMPT_PUT);
         state.is_trusted |= state.prompt >= *TURNS.start();
         // More turns would end the measuring before the mean had caught up with a slower store.
         if is_unloaded && took.min(longest) > SLOW.max(state.unloaded * 5 / 4) {
@@ -99,7 +101,8 @@ impl Window {
         }
         if took <= state.slow() {
             let is_in_demand = self.free.available_permits() < state.count / 2;
-            let mut count = (state.count + usize::from(is_in_demand)).min(*TURNS.end());
+            let more = if state.is_trusted && state.backlog.is_some() { CATCHING_UP } else { 1 };
+            let mut count = (state.count + more * usize::from(is_in_demand)).min(*TURNS.end());
             // The fewest are no quicker, so the turns were taken away in vain.
             if turn.was_unloaded && state.unloaded > SLOW {
                 count = count.max(std::mem::take(&mut state.peak));

@@ -31,6 +31,7 @@ mod relays;
 mod resizing;
 mod rights;
 mod roster;
+mod slow_relays;
 mod slow_stores;
 mod staging;
 mod stalled_puts;
