@@ -43,6 +43,8 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [many-tables.md](many-tables.md): every request of a lake of many tables, its floor, and what limits the fleet.
 - [fleet.md](fleet.md): what gives way on up to 60 machines, how relays scale out, and the loss of a zone.
 - [where-the-time-goes.md](where-the-time-goes.md): `fleet` at full size, by phase and by machine, with [the full tables](runs/fleet-times.md).
+- [transactions-at-scale.md](transactions-at-scale.md): what transactions wait for on separate machines, why only stuck attempts are aborted, and why the slowest put still holds up everybody.
+- [merging-floods.md](merging-floods.md): why all maintainers merge the small files of a very busy table.
 - [work-that-follows-the-tables.md](work-that-follows-the-tables.md): the starts of relays and maintainers in a large lake, polls for subscribers, and how often small files are merged.
 - [repair.md](repair.md): how a lake goes on after a log has lost its last segments, with its transactions whole.
 - [backup.md](backup.md): moving all the logs of a copy on with one put, and what a copier costs the writers.

@@ -148,3 +148,8 @@ The rules that came after `e26faa0a` did not slow it or the others. These are ap
 |---|---|---|
 | `storm` | 468, 353, 374 | 368, 370, 357 |
 | `corvid` | 479, 435, 467 | 438, 449, 443 |
+
+## The third table
+
+**The question.** Since then a relay has one rule for overload, only stuck transactions are aborted, and a hot table's readers are spread over the relays.
+What is the highest share that holds for five minutes, and at that share, what do the loss of a zone and a restart of each relay cost? One machine can neither offer the load nor lose power.
