@@ -150,6 +150,11 @@ impl Relays {
         let Some(relay) = self.owner(table.into()).await.filter(|it| it != coordinator) else {
             return;
         };
+        // This process has given up the table's usual relay, to which the coordinator may still send the part.
+        let score = |it: &Member| it.score(table.into());
+        if self.listed().iter().any(|other| score(other) > score(&relay)) {
+            return;
+        }
         let mut hollow = Change::clone(change);
         let call = Call::Stage(table, hollow.hollow_out());
         let reply = self.call_with_rights(&relay, &call, &Delivery::default()).await;
