@@ -117,18 +117,21 @@ pub(super) fn is_in(state: &State, txn: TxnId) -> bool {
     }
 }
 
-/// The requests that may go in the next segment: those that are ready, but for the parts that follow
+/// The requests that may go in the next segment: those that are ready, but for the parts that came after
 /// one which is not. Packs, for one, land in any order.
+///
+/// It does not go by what each part follows. That one may have been answered at once, as a repeat is.
 pub(crate) fn ready<'a, N>(
     waiters: impl Iterator<Item = (N, &'a Arc<Waiter>)>,
     is_ready: impl Fn(&N) -> bool,
 ) -> impl Iterator<Item = (N, &'a Arc<Waiter>)> {
-    let mut held = BTreeSet::new();
+    let mut is_held = false;
     waiters.filter(move |(number, waiter)| {
-        let follows = waiter.part().and_then(|part| part.follows);
-        let goes = is_ready(number) && follows.is_none_or(|it| !held.contains(&it));
-        held.extend(waiter.part().filter(|_| !goes).and_then(|part| part.txn()));
-        goes
+        if waiter.part().is_none() {
+            return is_ready(number);
+        }
+        is_held |= !is_ready(number);
+        !is_held
     })
 }
 

@@ -112,13 +112,33 @@ impl Flood {
             assert!(marks.iter().all(|it| (it.version, it.time) == (version, marks[0].time)));
         }
 
-        let (lake, mut records) = (me.logs.lake(), Vec::new());
-        for position in 1.. {
-            let Some(found) = lake.segment(position, Hedging::Normal).await.unwrap() else { break };
-            records.extend(found.records);
-        }
-        (records, saved.iter().map(|(_, wait)| *wait).max().unwrap())
+        (lake_records(&me).await, saved.iter().map(|(_, wait)| *wait).max().unwrap())
     }
+}
+
+async fn lake_records(me: &Process) -> Vec<Record> {
+    let (lake, mut records) = (me.logs.lake(), Vec::new());
+    for position in 1.. {
+        let Some(found) = lake.segment(position, Hedging::Normal).await.unwrap() else { break };
+        records.extend(found.records);
+    }
+    records
+}
+
+async fn edits(me: &Process, tables: &[TableId]) -> Vec<ledgerline_commit::Edit> {
+    let mut edits = Vec::new();
+    for &table in tables {
+        let mut change = me.staged(table).await;
+        change.add = vec![change.add[0].clone().enclosing(vec![0; 100].into())].into();
+        edits.push(edit(table, change));
+    }
+    edits
+}
+
+fn by_hand(me: &Process, edits: Vec<ledgerline_commit::Edit>) -> Transaction {
+    let writes = edits.into_iter().map(|it| (it.table, Action::Change(it.change.unwrap()), None));
+    let (id, after, features) = (me.writer.new_txn().request, Time(0), Features::ALL);
+    Transaction { id, writes: writes.collect(), naming: None, after, features }
 }
 
 async fn transact(
@@ -126,17 +146,9 @@ async fn transact(
     tables: &[TableId],
     coordinator: Option<Arc<Relay>>,
 ) -> Result<Vec<Mark>, Error> {
-    let mut edits = Vec::new();
-    for &table in tables {
-        let mut change = me.staged(table).await;
-        change.add = vec![change.add[0].clone().enclosing(vec![0; 100].into())].into();
-        edits.push(edit(table, change));
-    }
+    let edits = edits(me, tables).await;
     let Some(relay) = coordinator else { return Ok(me.writer.commit(edits).await?.marks) };
-    let writes = edits.into_iter().map(|it| (it.table, Action::Change(it.change.unwrap()), None));
-    let (id, after, features) = (me.writer.new_txn().request, Time(0), Features::ALL);
-    let txn = Transaction { id, writes: writes.collect(), naming: None, after, features };
-    match relay.writer().take_turn_to_coordinate(txn).await.await? {
+    match relay.writer().take_turn_to_coordinate(by_hand(me, edits)).await.await? {
         Some(Ending::Saved(marks)) => Ok(marks),
         other => panic!("{other:?}"),
     }
@@ -162,6 +174,29 @@ fn those_behind_an_aborted_one_wait_for_the_rest_and_are_not_aborted() {
     let flood = Flood { doomed_every: 100, ..PLAIN };
     for (seed, (records, _)) in on_each_seed(1..7, |it| simulate(flood.run(it))) {
         assert_eq!(aborts(&records), 9, "seed {seed}");
+    }
+}
+
+/// A writer sends a transaction again when it has lost its call, or its staged rows.
+#[test]
+fn one_that_comes_again_lets_none_overtake_those_that_wait_for_their_packs() {
+    let run = async |seed| {
+        let mut world = World::new(Profile::S3, seed);
+        world.options.pack_bytes = 2000;
+        let (me, tables, [relay, _]) = warm(&world, 2).await;
+        let send = async |number: u32| {
+            sleep(MS * number).await;
+            let txn = by_hand(&me, edits(&me, &tables).await);
+            for _ in 0..1 + u32::from(number.is_multiple_of(20)) {
+                let ending = relay.writer().take_turn_to_coordinate(txn.clone()).await.await;
+                assert!(matches!(ending, Ok(Some(Ending::Saved(_)))), "{ending:?}");
+            }
+        };
+        join_all((0..900).map(send)).await;
+        aborts(&lake_records(&me).await)
+    };
+    for (seed, aborts) in on_each_seed(1..5, |it| simulate(run(it))) {
+        assert_eq!(aborts, 0, "seed {seed}");
     }
 }
 
