@@ -1,6 +1,6 @@
 # Views, replaces and namespaces
 
-The author of users and grants tried [these](../views-and-replace.md) for about 28 minutes, in two sittings. For some seven of those, only scripts ran while faults of grants were being fixed.
+The author of users and grants tried [these](../views-and-replace.md) for about 25 minutes, in two sittings. For some seven of those, only scripts ran while faults of grants were being fixed.
 It was a debug build, in folders and on our own store of three nodes, with Python, SQL, the command, PyIceberg and DuckDB. Trino, Spark, its connector and dbt were not used.
 
 ## Found
@@ -16,7 +16,7 @@ It was a debug build, in folders and on our own store of three nodes, with Pytho
 
 ## Held
 
-- 64 statements on views and namespaces, against DuckDB, but for the above and some clear refusals: named subqueries that shadow tables, correlated subqueries, writes that read a view of their target, and texts that are hard to print again.
+- 65 statements on views and namespaces, against DuckDB, but for the above and some clear refusals: named subqueries that shadow tables, correlated subqueries, writes that read a view of their target, and texts that are hard to print again.
 - 111 seeds of 70 random steps by three warm handles, against a plain model. Replaces changed the key, the types, the order and the partitions, beside upserts, merges, restores, compactions, pins, undrops, vacuums and a backup. All 186 staged writes and transactions from before a replace were refused.
 - 344 replaces that kept every row raced eight kinds of writer for 200 s, through 31 kills and pauses of the relay, the catalog and the store's nodes. In 780 reads no row was lost, doubled or in the wrong column.
 - Four handles replaced a counter by itself plus one, and it ended at the number that succeeded.
