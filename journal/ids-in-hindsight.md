@@ -55,7 +55,7 @@ No key column is read, and the querying processes took 1.5 to 2.1 cores where th
 I had tuned to 100 commits a second, where a resolve takes about 60 ms. One later run at 300 a second, on 4 million rows and a busy machine, showed that resolves have two paces.
 With about 7,000 keys each they take 75 ms. With 30,000 they take 450 ms, which gathers 30,000 more. That run left the slow pace by chance after 3 s, and the quiet runs seem to have stayed in it.
 There are two suspects, and neither was measured alone. Sets of over 64 KiB take a put before the commit, and a get in each reader. And the resolver follows the log only between its commits, so it asks for more segments than the four that the relay has at hand.
-It should follow while it commits, and larger sets should travel in the segment.
+[A later entry](pace-of-resolves.md) mends both, and finds that the main cause was in the benchmark.
 
 Since those runs, a scan or a plan that reads the key's columns anyway does not wait at all, and tests the keys as before. A simulated test shows that it does not wait. The table's last three rows have not been timed again.
 
