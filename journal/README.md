@@ -89,6 +89,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [merges.md](merges.md): inserts and merges that read no old row, a large merge on more cores, and why old rows are still dear.
 - [upkeep.md](upkeep.md): why resolves took nine seconds, what scans pay beside a stream, and where a maintainer still fell behind.
 - [ids-in-hindsight.md](ids-in-hindsight.md): how a resolve serves the versions before it, so that scans beside a stream read no keys.
+- [pace-of-resolves.md](pace-of-resolves.md): why readers waited half a second for a resolve, what one key still reads, and why ten times the load still collapses.
 - [sharded-resolves.md](sharded-resolves.md): how several maintainers resolve one table, and a map of keys on disk that compaction leaves true.
 - [resolving-from-memory.md](resolving-from-memory.md): why a heavy stream is resolved without the key index, and who slows the writers when upkeep is behind.
 - [keeping-up.md](keeping-up.md): what upkeep writes for each byte of changes, and why it fell behind at 3,000 a second.

@@ -31,10 +31,13 @@ The three changes were not timed apart, nor the old resolver with a relay. So it
 
 `changes` still misses other limits. Its retention of 40 s has the whole table [rewritten for erasure](keeping-up.md#on-100-million-rows) from the 20th second on. Commits had a p99 of 321 ms, and of 144 to 209 in each four seconds before that, and whole scans took 1.8 times as long as at rest.
 
+`merges` has the same stream and a retention of 600 s. One run of 55 s met its limits on waits: commits had a p99 of 188 ms, and there were 11 to 12 resolves a second once the keys were read.
+Every statement landed at its first call. A delete took 1.1 s (0.85 at rest), a merge of 50,000 keys 5.8 s (4.9), and one of ten million 18 s (15). `count` took 283 and 172 ms, and one column 779 and 727.
+
 ## One key
 
 It read 15 MB, which were the keys of files that the index left out for their first 10 s. Those are merged again so soon only under a flood, so they are now left out only if 64 MiB have gathered.
-A lookup also passes over the files of the upserts since the checkpoint, whose keys it has. With a retention of 600 s that leaves 5 to 8 MB, and 5 to 16 on 200 million rows. The limit is 0.4.
+A lookup also passes over the files of the upserts since the checkpoint, whose keys it has. With a retention of 600 s that leaves 4 to 8 MB, and 5 to 16 on 200 million rows. The limit is 0.4.
 The rest is the last second or two of small and merged files. Only a filter of each file's keys in the manifest would spare those.
 
 **While the table is rewritten, one key read 240 MB.** Each new file of 128 MiB is scanned until it has been indexed, which takes seconds, and some always are.
@@ -42,15 +45,31 @@ The old run still has each key's row id. A note in the root that a new file hold
 
 ## Ten times the load
 
-Three things made `tenfold-changes` collapse. Each was found by a profile or by the cores that a process used.
+**`tenfold-changes` still collapses.** Three causes were mended, and they were not enough. Each was found by a profile or by the cores that a process used.
 
 | Cause | Change |
 |---|---|
 | Taking a key out of the map waited for memory, key by key, and was 27% of the maintainer's samples | A batch is dealt to the slices, whose buckets are fetched 32 at a time. It was 11% afterwards |
-| The backlog passes the throttle's limit 7 s after the stream begins, and reading 100 million keys took 4.7 s | Rows are gathered in order, and put in their buckets slice by slice. My first version did that on one thread, and took 8.9 s |
+| The backlog passes the throttle's limit 7 s after the stream begins, and reading 100 million keys took 4.7 s | Rows are gathered in order, and put in their buckets slice by slice. That takes 1.9 s beside `merges`, but 4.1 to 7.6 here. My first version did it on one thread, and took 8.9 s |
 | A relay packed the whole tail for each reader, found it too long and threw it away. That took all its four threads | It counts the keys first |
 
 A maintainer's reads were also refused with the analysts', just when those were waiting for it. They now go to the bucket.
 
-**It has not been run since the last two were mended.** Both runs before that collapsed. The first saved every commit, at a p99 of 10.8 s, and left 269 calls unfinished or refused.
-The second left 16,980 of 150,000 commits unsaved. Neither gave a wrong answer.
+Each of these is one run on 100 million rows, and none gave a wrong answer.
+
+| | Commits: p50, p99 | Unsaved | Most unresolved keys | First resolve, about |
+|---|---|--:|--:|--:|
+| The maintainer has no relay, 44 s | 4.2 s, 10.8 s | 0 | 10.3 million | 13 s |
+| With a relay, before the last two changes, 50 s | 10.5 s, never | 16,980 | 11.8 million | 19 s |
+| With all of them, 55 s | 7.3 s, 14.7 s | 0 | 10.3 million | 16 s |
+| The same with the store in memory and a retention of 600 s, 35 s | 2.7 s, never | 44,355 | 13.2 million | 22 s |
+
+In each, most plans took over 15 s or never ended. I had expected a quicker reading of the keys to keep the backlog under the throttle's limit. What the runs show instead:
+
+- Commits take seconds from the start, before any throttle, while 5,000 writers start cold and the machine is nearly full. In the third run the store's puts took up to 1.6 s, probably beside the index's first build.
+- The first resolve comes 7 to 12 s after the keys have been read. That time goes on catching up with the log and on the commit, which were not timed apart.
+- A resolve may not begin before its maker has followed the log to the last one. Once behind, they come every 2 to 5 s, with millions of keys each. Readers then go by keys, on seven cores.
+- Clearing fresh pages is 21 to 32% of the samples of relays, analysts and the maintainer.
+- In the last run the maintainer gave up its keys after 31 s, and no commit that was due after 25 s was saved. The cause was not traced. One suspect is that a maintainer which joins a crew claims no shard until it has a seat, and so drops them all if it sees another's resolve.
+
+Whether a maintainer that already has the keys keeps up with this rate is not known, since every run began with none.

@@ -63,9 +63,10 @@ That run was also void: the benchmark demanded that no row of an unresolved chan
 |---|--:|--:|--:|
 | 20 million rows, a read of the disk for each key | 352,000 | 598,000 | 897,000 |
 | The same, once the keys of one block share its read | 647,000 | 854,000 | |
+| 100 million rows, with the maintainers frozen while the backlog is written: two bursts | 672,000 and 848,000 | 1,119,000 and 1,303,000 | |
 
-Two were to resolve 1.8 times what one does, and made 1.7 and 1.3 times. Each decodes and hashes all the new rows, which weighs more as the rest gets cheaper.
-In the second row the writers probably set the pace too, so the trial now freezes the maintainers while it writes their backlog. It has not been run since.
+Two were to resolve 1.8 times what one does, and resolve about 1.6 times. Each decodes and hashes all the new rows, which weighs more as the rest gets cheaper. A change that listed its rows' places beside its hashes would spare that.
+In the second row the writers probably set the pace, which is why the trial now freezes the maintainers.
 
 **Real clients.** Beside 30,000 upserted keys a second, two maintainers with `--memory-limit 1GiB` shared a table with a text key. They held 0.65 GB at most. These are medians of five in ms, at rest and under the stream, on a machine with five times more work than cores.
 
