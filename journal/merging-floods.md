@@ -16,4 +16,4 @@ A merge also waits for a reservation, its gets, an upload and a commit, so it ta
 Neither changes what a compaction commits, so they meet other features as several maintainers of a small lake already do. With no relay, or in a lake of under 200 tables, nothing is asked.
 
 On separate machines, 30% of `fleet`'s appends left 850 to 1,530 small files once the start was over, with no trend in 20 s. Beside transactions, on a store with slow nodes, they left 2,300 to 4,000.
-[The later runs](where-the-time-goes.md) have higher rates.
+At the full rate no run has held, so **a level backlog is shown only up to 900 files a second.** In one that collapsed it reached 11,800.

@@ -22,7 +22,7 @@ A coordinator now logs each attempt's phases, under `RUST_LOG=ledgerline_commit:
 | Commits that never ended | 16% | 47% | None | 59% |
 | What the host took from the worst relay, and store node | 54%, 24% | 36%, 28% | 27%, 65% | 24%, 60% |
 
-Every kind of machine was over 40% idle in all four. The time was waiting, and four things caused it.
+Every kind of machine was over 40% idle in all four. The time was waiting. Five causes are mended below, and [`fleet` still does not hold](where-the-time-goes.md#the-third-table).
 
 ## Aborts fed themselves
 
@@ -39,9 +39,19 @@ At the full rate those lists were what the relays' processors did most: they fet
 
 It only delays an abort, which may come at any time, so the model is as it was. Closings used to go ahead after half a second whatever had become of those in front, which blocked the lone writes just when things were slow. They now wait for all that is not stuck.
 
+**My first version stalled everything for 9 to 12 s,** on separate machines and [when a coordinator was killed](reviews/stuck-attempts.md). A transaction that opened no parts did not tell those behind it how far it had got, and the old aborts had hidden that.
+An attempt could also wait six times a patience that grew with the waits themselves. The limit is now twice a patience that follows only the store. The scenario of a lost coordinator passes without either mend, so no test holds them.
+
+## A repeat let parts overtake each other
+
+With that version, 44% of attempts still failed at 20% of `fleet`, in spells, though few calls took over 1.5 s. A part in a busy table waited only for the one that it followed, while that one's pack was on its way.
+But an aborted transaction comes again, and its first attempt is then answered at once. So the part after it overtook all that waited for packs, they waited in a cycle, and more were aborted and came again.
+A part now waits for every earlier one. In simulated time, with one transaction in twenty repeated, 24 were aborted before and none is now.
+Writers that had given up a slow relay also staged their rows at the next, where the coordinator did not look for them. They now send those whole. That was found by reading, and has no test.
+
 ## The turns stayed at 128
 
-The coordinator took a store for sound only if its latest puts, weighed by their bytes, took under 0.2 s. With `fleet`'s rows they did not, so it kept 128 turns, and ended 50 to 250 a second. Every writer then got stuck behind a transaction of its own.
+No counter shows the turns, so this is inferred from the rate. The coordinator took a store for sound only if its latest puts, weighed by their bytes, took under 0.2 s. With `fleet`'s rows they did not, so it kept 128 turns, and ended 50 to 250 a second. Every writer then got stuck behind a transaction of its own.
 One part that is saved within 0.2 s now shows the same. The wait for those ahead no longer counts against a turn, and while there is a backlog the turns grow fourfold in a round.
 The usual time of a small put was tried first. It follows a sudden slowness too late, and 1,415 transactions were begun at once on a store where the test allows 128.
 
@@ -91,4 +101,5 @@ That build sent the five copies whenever a segment of the lake log had two recor
 ## Not built: moving logs off a slow relay
 
 In three runs within four minutes, one relay of eight lost 54% of its cores to the host, then 36%, then 4%. Another was slow in all three, and two more only in the last. On the next machines it was the store's nodes.
-A relay that stepped off the roster would chase that, and each move opens 8,000 logs anew. A relay that is slow because of its own load would hand its hottest log on, and the next would do the same. I found no simple rule that tells the two apart.
+But on later machines one relay stayed nearly dead, and [that alone sank a run](where-the-time-goes.md#the-third-table), so the need is real.
+A relay that stepped off the roster would chase the first kind, and each move opens 8,000 logs anew. A relay that is slow because of its own load would hand its hottest log on, and the next would do the same. I found no simple rule that tells the two apart.

@@ -153,3 +153,43 @@ The rules that came after `e26faa0a` did not slow it or the others. These are ap
 
 **The question.** Since then a relay has one rule for overload, only stuck transactions are aborted, and a hot table's readers are spread over the relays.
 What is the highest share that holds for five minutes, and at that share, what do the loss of a zone and a restart of each relay cost? One machine can neither offer the load nor lose power.
+
+**The answer is none that was shown.** No run of the whole mix held at 20% or more, and none lasted five minutes. A tenth ran for 75 s, [through the loss of a zone](#the-loss-of-a-zone). Two sets of machines were used, of the same sizes as before, and each had some that the host starved. Each column is one run of 25 or 30 s, and none was checked.
+The first three had [a deadlock and a loop of aborts](transactions-at-scale.md) that are now mended. The last is the build from before all those changes, on the same machines as the fourth, but for its worst relay, which had been replaced.
+
+| | 100% | 50% | 30% | 40%, mended | 20%, the older build |
+|---|---|---|---|---|---|
+| Commits that never ended | 91% | 76% | 14% | 70% | 9% |
+| Reads that never ended, or were refused | 62% | 0.3% | 2% | 18% | None |
+| Attempts at transactions that failed | 89% | 50% | 54% | 43% | |
+| Commit phase, hottest table: p50 / p99 in ms | 11,391 / 27,978 | 3,995 / 13,701 | 1,182 / 3,321 | 796 / 3,838 | 1,358 / 2,713 |
+| The same for transactions | 7,023 / 33,862 | 10,286 / 21,283 | 5,719 / 13,450 | 3,290 / 16,518 | |
+| A first read's opening | 1,291 / 11,666 | 339 / 4,736 | 199 / 3,474 | | |
+| Clients: % computing, sending, taken, idle | 28, 23, 18, 32 | 14, 12, 20, 53 | 11, 11, 15, 64 | 10, 14, 4, 73 | 13, 12, 6, 69 |
+| Relays | 27, 23, 18, 32 | 18, 20, 25, 37 | 13, 19, 23, 45 | 11, 21, 10, 59 | 12, 20, 9, 60 |
+| Store, which waited under 3% for its disks | 10, 31, 19, 39 | 7, 24, 18, 50 | 8, 27, 15, 47 | 7, 28, 6, 59 | 9, 30, 8, 51 |
+| What the host took from the least idle relay, and store node | 42%, 60% | 46%, 49% | 58%, 52% | 64%, 67% | 27%, 64% |
+| The most that a relay sent, in MB a second | 35 | 76 | 99 | 48 | 244 |
+
+- **The time is waiting, and no link was full** but the older build's hottest relay. So the runs with smaller commits would have told nothing of links, and only [one early one](transactions-at-scale.md) was made.
+- **One sick machine stops everybody.** In the fourth column one relay had 6.5% of its packets sent again, and its tables' appends took 7 to 10 s. A store node was as bad, and a put's p99 was 1.3 s. Every transaction behind one that meets them waits too, and so do the appends of every busy table.
+- **The mended build did not hold 20% either.** A run of five minutes was stopped after one, when 55% of attempts were failing and parts took 4.6 s at the p99. An earlier one, before the mends, was stopped after three.
+  A run of 25 s that was meant as the older build's pair left 6% of its commits unfinished. But a script had turned the store's profile off, so **no pair shows that the new build is better, or no worse, on such machines.**
+- **At full size the herd remains.** Analysts made 18,400 gets a second of the lake log and 16,100 of beacons, of which 40% failed. Relays fetched the lake's root again 96 times a second, for 136 MB. Why they did was not found.
+
+### The loss of a zone
+
+One run of a tenth of `fleet`, for 75 s, on the mended build and the same 92 machines. It offered 788 commits a second.
+Every third machine was cut off at 24 s. The 16 store nodes among them lost power within two seconds, and the others by 40 s. None came back.
+Ports were chosen so that the coordinator and the hottest table's relay were among them, which was not verified afterwards. From 52 to 70 s the eight relays that were left were restarted one by one, at new addresses.
+
+| p50 / p99 / longest, in seconds | Before | The zone is lost | Relays restart |
+|---|---|---|---|
+| Appends | 0.12 / 0.45 / 0.83 | 0.14 / 2.32 / 3.02 | 0.25 / 5.99 / 9.77 |
+| Transactions | 0.39 / 0.97 / 1.16 | 0.45 / 2.99 / 3.74 | 1.13 / 8.84 / 10.95 |
+
+- **Nothing was lost.** A new process found all 59,168 acknowledged commits at their versions, and their 118,744,000 rows. All 71,068 reads were right. No commit of a surviving writer was refused, but 24 reads were.
+- **It misses its limits.** The longest commit may take 3 s. The backlog lasted 21 s (10), and the bill was $21.59 a million (8.5).
+- **The time is waiting.** Relays computed 12% of the time and were idle 77%. The store computed 6% and was idle 67%, and the host took 54% of one of its nodes.
+- **The restarts cost more than the zone.** Why was not found.
+- The count of small files was not recorded in this run.
