@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub const BLOCK: u64 = 10_000;
 /// The most blocks that one append may write.
 pub const APPEND_BLOCKS: u64 = 100;
-/// The rows of a large append, which make 10 MB.
+/// The rows of a large append, which make 10 MB with Snappy, and about half of that with zstd.
 pub const LARGE: u64 = 54 * BLOCK;
 const FIRST_APPEND_BLOCK: u64 = 1 << 32;
 const BLOCKS_PER_DAY: u64 = 20;
@@ -246,6 +246,9 @@ mod tests {
         let table = lake.create_table("t", &SCHEMA, &options).await?;
         let staged = table.stage(Lot::appended(0, tag(7, 7), 1000).on_day(tag(7, 7), 0)?).await?;
         assert!((20_000..=32_000).contains(&staged.files[0].bytes), "{}", staged.files[0].bytes);
+        let properties = [("compression".to_owned(), "snappy".to_owned())].into();
+        let table =
+            lake.create_table("u", &SCHEMA, &TableOptions { properties, ..options }).await?;
         let large = table.stage(Lot::appended(0, 7, LARGE).on_day(7, 0)?).await?;
         let bytes: u64 = large.files.iter().map(|file| file.bytes).sum();
         assert!((10_000_000..11_000_000).contains(&bytes), "{bytes}");

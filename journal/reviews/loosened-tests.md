@@ -58,3 +58,7 @@ Under faults, the judge of open parts still does not ask which fault explains a 
 | The simulation's `MayNotWrite` | It excused a read-only reader's refusal, and nothing does now. That is stricter |
 | The simulation's relays | **Looser.** They always offered open parts, where the product waits for eight transactions. Half of the plain seeds now wait for two, or for eight |
 | `bucket/tests/contract.rs` | Its clauses moved into the product, and return what they found. The tests give them no patience, so each request must succeed at once, as before |
+| `refusals.slt` | A namespace, a replace and a view are no longer refused. Each case became the nearest statement that still is: a missing table, a replace with a default, and a materialised view |
+| The benchmark's test of a large append | Large writes now use zstd, so the same rows make 5.6 MB. The rows are unchanged, and the test holds them to the same 10 MB under Snappy. A run with `large_share` therefore sends fewer bytes than it did |
+| `positions.rs` | The test that damages one value now asks for Snappy, as it looks for that value's bytes. A second reader found its assertions unchanged. Nothing bounds one row's cost under zstd |
+| `hindsight.rs`, `scenarios/transactions.rs`, `test_check_bucket.py`, `ColumnsTest.java`, `test_spark.py` | A second reader found them as strict. The last two demanded that a replace is refused, and now demand its columns and rows |

@@ -8,6 +8,7 @@ __all__ = [
     "Frame",
     "Inputs",
     "Lake",
+    "Names",
     "Snapshot",
     "Source",
     "Subscription",
