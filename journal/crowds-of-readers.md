@@ -41,6 +41,14 @@ To leave out whatever lies in a pack would have done the same to every burst, wh
 A subscriber that is sent only places fetches each pack whole, and keeps the last 48 MiB. A transaction's files become commits later than their neighbours do, so ranges would have taken three times the requests, by arithmetic.
 It fetches the next commits while its caller decodes the last.
 
+`subscribers` has two relays, so its hundred are sent on to the one that does not commit. These are p99s in ms, of three alternating runs of 20 s on 32 quiet cores, with a history of 20,000. Other changes lie between the two builds too.
+The fetching of packs was not timed, as that table gains only 7 MB a second.
+
+| | Before | After | Limit |
+|---|---|---|--:|
+| Until a subscriber has the rows | 298, 189, 203 | 245, 219, 187 | 250 |
+| Its writers' appends | 225, 145, 148 | 134, 130, 123 | 120 |
+
 ## The herd
 
 A fifth of the analysts read a pin, whose name only the lake log can confirm. Any slowness of one relay sent that lookup to the bucket, and the process then followed the log for 30 s.

@@ -16,7 +16,7 @@ A plan there has 9,000 files. About a third are in the commits after the newest 
 | Before | 17.3, 33.0 | 275,000 | 115, 191 |
 | After | 3.0, 7.7 | 244,000 | 119, 204 |
 
-The changes were built together, so these figures do not tell them apart.
+The changes were built together, so these figures do not tell them apart. With real processes, the analysts of `tenfold-lake` went from 8.3 cores at `e26faa0a` to 3.1, with all that has changed since.
 
 ## What was changed
 
