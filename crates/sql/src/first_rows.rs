@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use arrow::compute::SortOptions;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
@@ -16,25 +16,36 @@ const MOST_ROWS: usize = 64 << 10;
 /// Each `min` and `max` has a search of its own.
 const MOST_ENDS: usize = 8;
 
-/// For an optimized plan.
-pub fn tell_scans(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let told = plan.transform_down_with_subqueries(|step| {
-        let wanted = match &step {
-            LogicalPlan::Sort(sort) => sort.expr.first().zip(sort.fetch).map(|(key, rows)| {
-                let order = SortOptions { descending: !key.asc, nulls_first: key.nulls_first };
-                vec![(&key.expr, First { order, rows, with_ties: sort.expr.len() > 1 })]
-            }),
-            LogicalPlan::Aggregate(aggregate) => ends(aggregate),
-            _ => None,
-        };
-        let is_few = |(_, first): &(_, First)| (1..=MOST_ROWS).contains(&first.rows);
-        let wanted = wanted.filter(|all| all.iter().all(is_few));
-        Ok(match wanted.and_then(|wanted| tell_input(&step, wanted, None)) {
+/// For an optimized plan. None if it has no such scan, since a copy of a plan can be very large.
+pub fn tell_scans(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+    let mut has_any = false;
+    plan.apply_with_subqueries(|step| {
+        has_any |= tell_scan_of(step).is_some();
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    if !has_any {
+        return Ok(None);
+    }
+    let told = plan.clone().transform_down_with_subqueries(|step| {
+        Ok(match tell_scan_of(&step) {
             Some(told) => Transformed::yes(told),
             None => Transformed::no(step),
         })
     });
-    Ok(told?.data)
+    Ok(Some(told?.data))
+}
+
+fn tell_scan_of(step: &LogicalPlan) -> Option<LogicalPlan> {
+    let wanted = match step {
+        LogicalPlan::Sort(sort) => sort.expr.first().zip(sort.fetch).map(|(key, rows)| {
+            let order = SortOptions { descending: !key.asc, nulls_first: key.nulls_first };
+            vec![(&key.expr, First { order, rows, with_ties: sort.expr.len() > 1 })]
+        }),
+        LogicalPlan::Aggregate(aggregate) => ends(aggregate),
+        _ => None,
+    };
+    let is_few = |(_, first): &(_, First)| (1..=MOST_ROWS).contains(&first.rows);
+    tell_input(step, wanted.filter(|all| all.iter().all(is_few))?, None)
 }
 
 /// What it wants of which values, if it computes nothing but their ends.

@@ -32,8 +32,9 @@ pub async fn start(
     mut state: SessionState,
     plan: &LogicalPlan,
 ) -> Result<SendableRecordBatchStream> {
-    let mut plan = with_room(|| tell_scans(plan.clone()))?;
-    let mut rows = start_once(&mut state, &plan).await?;
+    let told = with_room(|| tell_scans(plan))?;
+    let mut rows = start_once(&mut state, told.as_ref().unwrap_or(plan)).await?;
+    let mut plan = told.unwrap_or_else(|| with_room(|| plan.clone()));
     let schema = rows.schema();
     let tries = async move {
         loop {

@@ -276,12 +276,14 @@ def test_an_outage_of_the_token_service_stops_no_request_while_the_token_is_vali
     aws.offer("container")
     aws.life = 16
     with aws.open() as lake:
-        assert aws.key_of(lake) == "container-1"
+        # On a busy machine the first answers may come too late, and be asked for again.
+        first, asked = aws.key_of(lake), aws.asked["container"]
+        assert first.startswith("container-")
         aws.outage = outage
-        wait_until(lambda: aws.asked["container"] > 1)
-        assert [aws.key_of(lake) for _ in range(3)] == ["container-1"] * 3
+        wait_until(lambda: aws.asked["container"] > asked)
+        assert [aws.key_of(lake) for _ in range(3)] == [first] * 3
         aws.outage, aws.life = None, 3600
-        wait_until(lambda: aws.key_of(lake) != "container-1")
+        wait_until(lambda: aws.key_of(lake) != first)
     assert set(aws.asked) == {"container"}
 
 
