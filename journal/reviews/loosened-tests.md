@@ -62,3 +62,4 @@ Under faults, the judge of open parts still does not ask which fault explains a 
 | The benchmark's test of a large append | Large writes now use zstd, so the same rows make 5.6 MB. The rows are unchanged, and the test holds them to the same 10 MB under Snappy. A run with `large_share` therefore sends fewer bytes than it did |
 | `positions.rs` | The test that damages one value now asks for Snappy, as it looks for that value's bytes. A second reader found its assertions unchanged. Nothing bounds one row's cost under zstd |
 | `hindsight.rs`, `scenarios/transactions.rs`, `test_check_bucket.py`, `ColumnsTest.java`, `test_spark.py` | A second reader found them as strict. The last two demanded that a replace is refused, and now demand its columns and rows |
+| `test_an_outage_of_the_token_service_stops_no_request_while_the_token_is_valid` | On a busy machine its first key was the third that the service had made, as two answers came late. It now demands that the first key in use, whichever that is, serves through the outage. That has had no second reader |

@@ -529,3 +529,12 @@ An unknown outcome cannot be told once cleanup has trimmed that part of history.
 **`corvid`'s warm appends were slower in each pair of runs.** [The cause was found later](../one-rule-for-overload.md#one-stall-is-no-overload). The same build's runs with more credentials were quicker than those, so the host may explain some of it. The one run of `tenfold-lake` that held had the least wait for cores.
 
 The last runs of two other workloads, before vouchers, were three of 20 s each. `tenfold` had a p50 of 96–101 ms and a p99 of 439–562, at $2.71–2.74 a million commits. `changes` on a million rows had 50 and 321–325, at $4.33–4.40. `storm` then cost $4.30–4.46, and `corvid` $15.79–16.02.
+
+## With views, grants, exports and shared tables
+
+The first whole run of the tests on these together failed five. Three went by what was no longer so: a list of refused statements, the size of a large append, and the stub of the native module. One assumed that a token service answers in time.
+
+The fifth was a real fault. To tell scans of `ORDER BY ... LIMIT`, every plan was copied before it ran, where it had been copied after. With an `IN` list of a million values and 600 MB to spare, that ended the process in four runs of eight.
+A plan is now copied first only if it has such a scan, and 16 runs of 16 passed. A statement with both a very long list and such a scan still holds the extra copy.
+
+The outside check, the whole model, the mutants and long simulations were not run on this code.
