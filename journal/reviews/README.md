@@ -78,3 +78,4 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [Exports, and the check of a bucket](export-and-check-bucket.md)
 - [Aborting only the attempts that are stuck](stuck-attempts.md)
 - [Views, replaces and namespaces](views-and-replace.md)
+- [Opening a table beside a claim, and reads that are passed on](opening-beside-a-claim.md)
