@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.ledgerline</groupId>
     <artifactId>ledgerline-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>ledgerline-flink</artifactId>
 

@@ -18,7 +18,7 @@ import org.apache.kafka.connect.sink.SinkConnector;
  * Writes Kafka's records to tables, exactly once. A table with a key takes upserts and tombstones.
  */
 public final class LakeSinkConnector extends SinkConnector {
-  static final String VERSION = "0.1.0";
+  static final String VERSION = "0.4.0";
   private Map<String, String> given;
 
   @Override
