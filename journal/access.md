@@ -50,8 +50,8 @@ So each id is judged where it is used, and once more as metadata leaves.
 
 ## Tokens
 
-`jsonwebtoken` checks the issuer's. Its feature for AWS-LC, and from 10.4 its use of `zeroize`, turn on features of crates that TLS shares, and so rebuild nearly every dependency. So it is held at 10.3, with a provider of 60 lines that only verifies.
-To move on, take the newest with the feature `aws_lc_rs`, and delete `signatures.rs`.
+`jsonwebtoken` checks the issuer's, with AWS-LC, which TLS already links. At first it had a provider of our own, of 60 lines, because its feature for AWS-LC rebuilds nearly every dependency once. That was a poor reason to keep code that checks signatures, so the feature replaced it.
+The library would take a shared secret from the issuer's published keys, which ours never did, so those keys are passed over.
 
 The signing key is not in the bucket, where a read-only key could forge a writer's token. Nor does it follow from the shared token, which any user could then guess at offline.
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
+use jsonwebtoken::jwk::{AlgorithmParameters, Jwk, PublicKeyUse};
 use jsonwebtoken::{DecodingKey, Validation};
 use ledgerline_format::{Error, Result};
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use serde_json::{Map, Value};
 use tokio::time::Instant;
 use url::{Host, Url};
 
-use crate::{Rejection, signatures};
+use crate::Rejection;
 
 /// Its keys are read again after this long, so one that it has withdrawn stops serving.
 const REREAD: Duration = Duration::from_mins(5);
@@ -62,7 +62,6 @@ struct Published {
 impl Issuer {
     /// Makes no request.
     pub fn new(url: &str, audience: &str, claim: &str) -> Result<Self> {
-        signatures::install();
         check_url(url).map_err(Error::InvalidInput)?;
         let http = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none());
         let http =
@@ -141,6 +140,8 @@ impl Issuer {
         let keys = keys.into_iter().filter_map(|it| serde_json::from_value::<Jwk>(it).ok());
         let signs =
             |it: &Jwk| matches!(it.common.public_key_use, None | Some(PublicKeyUse::Signature));
+        // Anyone could sign with a shared secret that is published.
+        let keys = keys.filter(|it| !matches!(it.algorithm, AlgorithmParameters::OctetKey(_)));
         let usable = |it: Jwk| Some((it.common.key_id.clone(), DecodingKey::from_jwk(&it).ok()?));
         Ok(Keys { read, all: keys.filter(signs).filter_map(usable).collect() })
     }

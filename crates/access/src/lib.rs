@@ -13,7 +13,6 @@ mod imports;
 mod issuer;
 mod lender;
 mod policy;
-mod signatures;
 mod signed;
 
 use std::path::PathBuf;
