@@ -69,6 +69,17 @@ def test_expired_forged_and_misdirected_tokens_are_refused(guarded: Guarded) -> 
     assert guarded.call(TOKEN, "GET", PAY).ok, "the shared token stays"
 
 
+def test_a_secret_that_the_issuer_publishes_signs_for_nobody(guarded: Guarded) -> None:
+    guarded.lake.grant("read", whole_lake=True, users="ada")
+    key, secret = Key(), b"known to whoever reads the keys."
+    key.public = {"kid": key.id, "kty": "oct", "alg": "HS256", "k": base64url(secret)}
+    guarded.issuer.keys.insert(0, key)
+    text = f"{base64url({'alg': 'HS256', 'kid': key.id})}.{base64url(guarded.issuer.claims('ada'))}"
+    token = f"{text}.{base64url(hmac.digest(secret, text.encode(), 'sha256'))}"
+    assert guarded.call(token, "GET", ORDERS).status_code == 401
+    assert guarded.load("ada", "sales.orders").ok
+
+
 @pytest.mark.parametrize("algorithm", ["RS256", "ES256", "EdDSA"])
 def test_a_new_key_serves_at_once_and_the_withdrawn_one_no_more(
     guarded: Guarded, algorithm: str
