@@ -93,7 +93,7 @@ No rule of commits, reads or cleanup changed, so the model and the simulation ha
 ## After the attack
 
 [It](reviews/grants.md) found five things. The keys of an adopted table were narrowed, as above. A view is now lent no keys, and a change is logged before it begins as well as after.
-Uploads with odd names are a known issue: a policy cannot name control characters. A grant on a namespace that does not exist is kept, since that is how somebody is allowed to create it. The attack was not run again on these fixes, but each has a test.
+Uploads with odd names are a known issue: a policy cannot name control characters. A grant on a namespace that does not exist is kept, since that is how somebody is allowed to create it. Each fix has a test, and was [tried again](reviews/grants.md#the-fixes-tried-again) briefly.
 
 ## Left
 

@@ -25,6 +25,14 @@ Each went to the feature's author with a script. [Its entry](../access.md) and [
 - 25 races of two users for one name, and of a grant with a drop and an undrop.
 - A backup refused every user.
 
+## The fixes, tried again
+
+A model that wrote none of the three fixes read them and tried each for a few minutes, on our own store.
+
+- Of 40 random layouts of an adopted folder, 17 were refused by `adopt` or the lender. In the other 23 the keys read every file of the table. They read nothing deeper, hidden or beside its folder, and wrote and listed nothing.
+- No spelling of a view's id or name got keys, before or after it was dropped.
+- 15 kills of the catalog amid creates left 85 tables. The line from before a change has its user and path, but a new name is in the request's body. So 41 of those tables were named in no line. That is a known issue.
+
 ## Changes to existing tests
 
 Each is as strict as before. `costs.rs` only follows two signatures, and Trino's driver takes an optional user.
