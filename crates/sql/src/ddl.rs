@@ -13,6 +13,7 @@ use ledgerline_format::OWN_DIALECT;
 use crate::create::Setting;
 use crate::engine::Engine;
 use crate::relations::lake_name;
+use crate::stack::with_room;
 use crate::stars::{self, Stars};
 use crate::tables::{Scope, Wanted, quoted};
 use crate::views::{Views, resolved};
@@ -78,7 +79,7 @@ impl NewView {
     async fn save(self, lake: &Lake, engine: &Engine) -> Result<()> {
         let namespace = vec![DEFAULT.to_owned()];
         let mut query = resolved(&self.name, &self.text, &namespace)?;
-        let stars = Stars::find(&mut query, lake).await?;
+        let stars = Stars::find(&mut query, lake, engine).await?;
         stars.hold(&mut query)?;
         let (mut query, stars) = (ast::Statement::Query(query), stars.to_property(&self.text));
         let views = Views::expand(&mut query, &BTreeSet::new(), (lake, &Scope::Latest)).await?;
@@ -86,7 +87,9 @@ impl NewView {
             return Err(invalid(format!("the view {:?} would read itself", self.name)));
         }
         Wanted::by(&mut query)?.load(lake, &Scope::Latest, engine).await?;
-        let schema = json_as_text(engine.answer(engine.plan(query).await?)?.schema());
+        let plan = engine.plan(query).await?;
+        with_room(|| stars::refuse_spread_structs(&plan))?;
+        let schema = json_as_text(engine.answer(plan)?.schema());
         let texts = [(OWN_DIALECT.to_owned(), self.text)].into_iter().chain(self.others).collect();
         let query = SqlView { texts, catalog: None, namespace };
         let given = |options: &mut TableOptions| {

@@ -69,7 +69,7 @@ pub fn flatten(statement: &mut ast::Statement) -> Result<BTreeSet<String>> {
     {
         *table_name = quoted(&lake_name(table_name)?).into();
     }
-    if !has_any {
+    if !has_any && !namesakes::has_long_path(statement) {
         return Ok(BTreeSet::new());
     }
     set_apart(statement, "");

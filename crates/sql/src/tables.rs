@@ -345,7 +345,7 @@ fn at_version(table: &str, version: Version) -> String {
     format!("{table}@version {version}")
 }
 
-fn at_time(table: &str, time: &ast::Expr) -> String {
+pub fn at_time(table: &str, time: &ast::Expr) -> String {
     format!("{table}@time {time}")
 }
 

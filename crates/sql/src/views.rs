@@ -170,7 +170,7 @@ fn query_of(view: &NamedView) -> Result<Box<Query>> {
     Stars::of(view, text).hold(&mut subquery)?;
     let (columns, alias) = (view.definition().fields.iter(), Some(alias_of(name)));
     let from = TableFactor::Derived { lateral: false, subquery, alias, sample: None };
-    stars::select(columns.map(|it| &it.name), from)
+    stars::select(columns.map(|it| &it.name), name, from)
 }
 
 /// A view's text, with the lake's name for each of its tables.

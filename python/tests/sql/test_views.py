@@ -8,6 +8,7 @@ from typing import Any
 import ledgerline as ll
 import pytest
 from conftest import SCHEMA, rows, run_json
+from gateway import s3_error
 
 
 def found(source: Any, query: str, **inputs: Any) -> list[tuple[Any, ...]]:
@@ -129,6 +130,7 @@ def test_nothing_takes_a_view_for_a_table(lake: ll.Lake, folder: Path) -> None:
         ("CREATE VIEW w AS SELECT nothing FROM t", "nothing"),
         ("CREATE VIEW w AS SELECT $1 AS a", r"\$1"),
         ("CREATE VIEW w (a) AS SELECT * FROM t", "column"),
+        ("CREATE VIEW w (a, b) AS SELECT unnest({a: id, b: kg}) FROM t", "unnest a struct"),
         ("CREATE MATERIALIZED VIEW w AS SELECT 1", "not supported"),
         ("BEGIN; CREATE VIEW w AS SELECT 1; COMMIT", "within a transaction"),
         ("SELECT * FROM v VERSION AS OF 0", "no AS OF"),
@@ -190,6 +192,45 @@ def test_a_repair_knows_a_view_whose_creation_the_lake_has_lost(
     assert found(mended, "SELECT id FROM w") == [(2,), (3,)]
 
 
+def test_a_repair_takes_a_view_back_to_the_text_that_is_left(lake: ll.Lake, folder: Path) -> None:
+    kept = set(folder.glob("tables/*/log/*/*"))
+    lake.create_view("v", "SELECT 9 AS id", replace=True)
+    lake.close()
+    for segment in set(folder.glob("tables/*/log/*/*")) - kept:
+        segment.unlink()
+    with pytest.raises(ll.CorruptError):
+        ll.open(folder).sql("SELECT id FROM v")
+    ll.open(folder).repair()
+    assert found(ll.open(folder), "SELECT id FROM v") == [(2,), (3,)]
+
+
+@pytest.mark.parametrize("has_relay", [False, True])
+def test_a_reader_that_may_not_write_follows_views_and_replaces(
+    uri: str, proxy: Any, relay: Any, has_relay: bool
+) -> None:
+    def read_only(method: str, _: str, forward: Any) -> Any:
+        return forward() if method in ("GET", "HEAD") else s3_error(403, "AccessDenied")
+
+    lake = ll.open(uri)
+    lake.sql("CREATE TABLE t AS SELECT 1 AS a, 2 AS b; CREATE VIEW v AS SELECT * FROM t")
+    if has_relay:
+        relay()
+    reader = ll.open(uri, storage_options=proxy(read_only))
+    for statement, expected in {
+        "SELECT 1": [(1, 2)],
+        "CREATE OR REPLACE TABLE t AS SELECT 4 AS b, 3 AS a": [(3, 4)],
+        "CREATE OR REPLACE VIEW v AS SELECT b FROM t": [(4,)],
+        "DROP VIEW v; CREATE TABLE v AS SELECT 5 AS c": [(5,)],
+        "DROP TABLE v; CREATE VIEW v AS SELECT * FROM t VERSION AS OF 1": [(1, 2)],
+    }.items():
+        lake.sql(statement)
+        assert found(reader, "SELECT * FROM v") == expected, statement
+    for write in "CREATE OR REPLACE VIEW v AS SELECT 6 AS a", "CREATE OR REPLACE TABLE t (a INT)":
+        with pytest.raises(ll.InvalidInputError):
+            reader.sql(write)
+    assert found(lake, "SELECT v.a, t.b FROM v, t") == [(1, 4)]
+
+
 def test_namespaces(lake: ll.Lake) -> None:
     lake.sql("""
         CREATE SCHEMA sales; CREATE SCHEMA IF NOT EXISTS sales;
@@ -248,6 +289,77 @@ def test_tables_of_one_name_are_told_apart_by_their_namespaces(lake: ll.Lake) ->
         assert found(lake, "SELECT * FROM b.t") == [(it,) for it in left], statement
     lake.sql("ALTER TABLE a.t RENAME TO z; ALTER TABLE b.t RENAME TO default.z")
     assert lake.tables() == ["a.z", "t", "z"]
+
+
+@pytest.mark.parametrize(
+    ("source", "condition", "expected"),
+    [
+        ("s.us.t", '"s.us".t.id = "s.eu".t.id', [2]),
+        ("s.us.t", "s.us.t.ids[1] = s.eu.t.id", [2]),
+        ('"s.us.t"', "s.us.t.id = s.eu.t.id", [2]),
+        ("s.us.t", "us.t.id = eu.t.id", None),
+        ("s.us.t", "public.t.id = t.id", None),
+        ("v", "nowhere.t.id = 2", None),
+    ],
+)
+def test_no_part_of_a_path_is_passed_over(
+    lake: ll.Lake, source: str, condition: str, expected: list[int] | None
+) -> None:
+    lake.sql("""CREATE TABLE s.eu.t AS SELECT id FROM t;
+        CREATE TABLE s.us.t AS SELECT 2 AS id, [2] AS ids""")
+    for target in "s.eu.t", '"s.eu.t"':
+        rows = f"FROM {target} WHERE EXISTS (SELECT 1 FROM {source} WHERE {condition})"
+        if expected is None:
+            with pytest.raises(ll.InvalidInputError, match="No field named"):
+                lake.sql(f"DELETE {rows}")
+        else:
+            assert found(lake, f"SELECT id {rows}") == [(it,) for it in expected]
+
+
+def test_the_default_namespace_names_no_alias(lake: ll.Lake) -> None:
+    lake.sql("DELETE FROM t WHERE EXISTS (SELECT 1 FROM v AS t WHERE kg / 10 = default.t.id)")
+    assert found(lake, "SELECT default.t.id FROM t") == [(1,)]
+
+
+def test_a_struct_is_not_taken_for_a_table_of_its_name(lake: ll.Lake) -> None:
+    lake.sql("""CREATE TABLE customer AS SELECT 2 AS id, [2] AS ids;
+        CREATE TABLE a.orders AS SELECT {id: id, ids: [id], t: {id: -id}} AS customer FROM t""")
+    for query, expected in {
+        "SELECT o.customer.id FROM a.orders o, customer": [1, 2, 3],
+        "SELECT a.orders.customer.ids[1] FROM a.orders, customer": [1, 2, 3],
+        "SELECT o.customer.t.id FROM a.orders o, t WHERE t.id = 1": [-3, -2, -1],
+        "SELECT customer.t.id FROM a.orders, t WHERE t.id = 1": [-3, -2, -1],
+        "SELECT count(*) FROM a.orders o JOIN customer ON o.customer.id = customer.id": [1],
+        """SELECT o.customer.id FROM a.orders o, customer GROUP BY o.customer.id
+            ORDER BY o.customer.id DESC LIMIT 1""": [3],
+    }.items():
+        lake.create_view("w", query, replace=True)
+        assert found(lake, query) == found(lake, "SELECT * FROM w") == [(it,) for it in expected]
+    lake.sql("DELETE FROM a.orders USING customer WHERE orders.customer.id = customer.id")
+    assert found(lake, "SELECT customer.id FROM a.orders") == [(1,), (3,)]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT x, y FROM s AS z (x, y)",
+        "SELECT x, y FROM (s CROSS JOIN (SELECT 5) AS other) AS z (x, y, k)",
+        "SELECT 1 AS x, 2 AS y UNION SELECT * FROM s TIMESTAMP AS OF now()",
+    ],
+)
+def test_columns_that_go_by_place_keep_their_values(lake: ll.Lake, query: str) -> None:
+    lake.sql(f"""CREATE TABLE s AS SELECT 1 AS a, 2 AS b; CREATE VIEW w AS {query};
+        CREATE OR REPLACE TABLE s AS SELECT b, a FROM s""")
+    assert found(lake, "SELECT x, y FROM w") == [(1, 2)]
+
+
+def test_a_column_that_a_star_has_lost_is_not_taken_from_the_outer_query(lake: ll.Lake) -> None:
+    lake.sql("""CREATE TABLE s AS SELECT 2 AS id;
+        CREATE VIEW w AS SELECT id FROM t WHERE EXISTS (SELECT * FROM s WHERE id = t.id)""")
+    assert found(lake, "SELECT * FROM w") == [(2,)]
+    lake.sql("ALTER TABLE s RENAME COLUMN id TO other")
+    with pytest.raises(ll.InvalidInputError, match="no longer fits"):
+        lake.sql("SELECT * FROM w")
 
 
 def test_a_star_means_the_columns_that_it_meant(lake: ll.Lake) -> None:
