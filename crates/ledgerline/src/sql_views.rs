@@ -16,6 +16,8 @@ use crate::{
 
 /// Each try after the first needs another process to have changed the view within the one before.
 const TRIES: usize = 16;
+/// What Spark's text calls the view's columns. With another text, it would put values under other names.
+const SPARK_COLUMNS: &str = "spark.query-column-names";
 
 /// A view of SQL, at one version.
 #[derive(Clone, Debug)]
@@ -110,6 +112,7 @@ impl Lake {
             };
             let last = now.as_ref().map(|it| &**it.definition());
             let mut options = last.map(TableOptions::kept_from).unwrap_or_default();
+            options.properties.remove(SPARK_COLUMNS);
             given(&mut options);
             let next = replace::view(last, schema, query.clone(), &options)?;
             let saved = match &now {

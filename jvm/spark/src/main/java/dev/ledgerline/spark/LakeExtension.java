@@ -56,6 +56,7 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
         session ->
             plan -> {
               LakeStream.refuseRowIds(plan);
+              LakeViews.refuseMovedFields(plan);
               Lineage.noteCheckpoint(session, plan);
               return BoxedUnit.UNIT;
             });
@@ -65,6 +66,7 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
     extensions.injectPlannerStrategy(session -> new Optimized());
     extensions.injectColumnar(session -> new TracedRows.Inserter());
     extensions.injectHintResolutionRule(ViewStatements::new);
+    extensions.injectHintResolutionRule(session -> new ViewStars());
     extensions.injectHintResolutionRule(OwnOptions::new);
     return BoxedUnit.UNIT;
   }

@@ -11,10 +11,16 @@ import org.apache.spark.sql.catalyst.TableIdentifier;
 import org.apache.spark.sql.catalyst.catalog.CatalogStorageFormat;
 import org.apache.spark.sql.catalyst.catalog.CatalogTable;
 import org.apache.spark.sql.catalyst.catalog.CatalogTableType;
+import org.apache.spark.sql.catalyst.expressions.Alias;
+import org.apache.spark.sql.catalyst.expressions.Cast;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Project;
+import org.apache.spark.sql.catalyst.plans.logical.View;
 import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.connector.catalog.Table;
 import org.apache.spark.sql.connector.catalog.V1Table;
 import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.types.DataType;
 import scala.Option;
 import scala.collection.immutable.Map;
 import scala.collection.immutable.Seq;
@@ -55,7 +61,7 @@ final class LakeViews {
             0,
             -1,
             "",
-            properties(catalog, view),
+            properties(catalog, view, text),
             Option.empty(),
             Option.apply(text),
             Option.apply(view.properties().get("comment")),
@@ -67,7 +73,7 @@ final class LakeViews {
             Option.apply(text)));
   }
 
-  private static Map<String, String> properties(String own, SqlView view) {
+  private static Map<String, String> properties(String own, SqlView view, String text) {
     String catalog = view.catalog() == null ? own : view.catalog();
     var properties =
         new HashMap<>(
@@ -85,8 +91,32 @@ final class LakeViews {
     settings.keySet().removeIf(it -> !session.isModifiable(it));
     settings.put(SQLConf.ANSI_ENABLED().key(), "" + session.ansiEnabled());
     settings.put(SQLConf.SESSION_LOCAL_TIMEZONE().key(), session.sessionLocalTimeZone());
+    String stars = view.properties().getOrDefault(ViewStars.PROPERTY, "");
+    settings.put(ViewStars.PROPERTY, ViewStars.setting(text, stars));
     settings.forEach((key, it) -> properties.put(CatalogTable.VIEW_SQL_CONFIG_PREFIX() + key, it));
     return immutable(properties);
+  }
+
+  /** Spark casts a view's structs to the types that it was saved with, by their fields' places. */
+  static void refuseMovedFields(LogicalPlan plan) {
+    if (plan instanceof View view
+        && view.desc()
+            .properties()
+            .contains(CatalogTable.VIEW_SQL_CONFIG_PREFIX() + ViewStars.PROPERTY)
+        && view.child() instanceof Project columns) {
+      for (var column : asJava(columns.projectList())) {
+        if (column instanceof Alias alias
+            && alias.child() instanceof Cast cast
+            && !DataType.equalsStructurallyByName(
+                cast.child().dataType(), cast.dataType(), SQLConf.get().resolver())) {
+          throw new InvalidInputException(
+              "the view %s no longer fits what it reads: \"%s\" has other fields now"
+                  .formatted(view.desc().identifier(), alias.name()));
+        }
+      }
+    }
+    asJava(plan.children()).forEach(LakeViews::refuseMovedFields);
+    asJava(plan.subqueries()).forEach(LakeViews::refuseMovedFields);
   }
 
   static Map<String, String> immutable(java.util.Map<String, String> given) {

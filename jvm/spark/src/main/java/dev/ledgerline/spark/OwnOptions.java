@@ -12,6 +12,7 @@ import org.apache.spark.sql.catalyst.plans.logical.InsertIntoStatement;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.MergeIntoTable;
 import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
+import org.apache.spark.sql.catalyst.plans.logical.View;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.catalyst.streaming.StreamingRelationV2;
 import org.apache.spark.sql.execution.command.ExplainCommand;
@@ -140,7 +141,11 @@ final class OwnOptions extends Rule<LogicalPlan> {
     cache.clear();
     try {
       var names = session.sessionState().analyzer().getRelationResolution();
-      return names.resolveRelation(read, Option.empty()).getOrElse(() -> read);
+      LogicalPlan found = names.resolveRelation(read, Option.empty()).getOrElse(() -> read);
+      if (found.exists(it -> it instanceof View)) {
+        Usage.SAVED_VIEW.check(read.options());
+      }
+      return found;
     } finally {
       cache.clear();
       cache.putAll(kept);

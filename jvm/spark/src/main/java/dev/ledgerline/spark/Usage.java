@@ -14,6 +14,7 @@ enum Usage {
   READ("a read", ""),
   PAST_READ("a read with AS OF", ""),
   VIEW("a temporary view", ""),
+  SAVED_VIEW("a view", ""),
   STREAM("a stream", "startingVersion maxBytesPerTrigger skipChangeCommits acceptColumns"),
   CHANGES("a read of changes", "startingVersion endingVersion oldRows"),
   CHANGE_STREAM("a stream of changes", "startingVersion maxBytesPerTrigger oldRows acceptColumns"),
@@ -94,7 +95,7 @@ enum Usage {
 
   private void checkSetting(String name, String value) {
     Set<String> foreign =
-        Set.of(READ, PAST_READ, VIEW, STREAM, CHANGES, CHANGE_STREAM).contains(this)
+        Set.of(READ, PAST_READ, VIEW, SAVED_VIEW, STREAM, CHANGES, CHANGE_STREAM).contains(this)
             ? FOREIGN_READ_SETTINGS
             : FOREIGN_WRITE_SETTINGS;
     boolean isOurs =

@@ -65,6 +65,7 @@ class NamesTest extends WithSpark {
 
     refuses("CREATE VIEW x AS SELECT * FROM t", "INVALID_TEMP_OBJ_REFERENCE");
     refuses("CREATE OR REPLACE VIEW v AS SELECT * FROM w", "RECURSIVE_VIEW");
+    refuses("CREATE OR REPLACE VIEW v AS SELECT (SELECT max(n) FROM w) AS n", "RECURSIVE_VIEW");
     refuses("CREATE VIEW v AS SELECT 1 AS n", "AlreadyExists");
     sql("CREATE OR REPLACE VIEW v AS SELECT 1 / (id - 1) AS n FROM raw.t");
     refuses("SELECT * FROM v", "DIVIDE_BY_ZERO");
@@ -75,6 +76,66 @@ class NamesTest extends WithSpark {
     sql("DROP VIEW IF EXISTS raw.v");
     assertThat(lake.namespaces().get("raw").views()).isEmpty();
     assertThat(sql("TABLE t")).containsExactly("9 90");
+  }
+
+  @Test
+  void aStarMeansTheColumnsThatItMeant() {
+    sql("CREATE TABLE s AS SELECT 1 AS a, 2 AS b");
+    sql("CREATE VIEW plain AS SELECT * FROM s");
+    var queries =
+        List.of(
+            "SELECT 1 AS a, 2 AS b UNION SELECT * FROM s",
+            "SELECT 1 AS a, 2 AS b UNION TABLE lake.default.s",
+            "SELECT 1 AS a, 2 AS b UNION SELECT * FROM s TIMESTAMP AS OF now()",
+            "SELECT DISTINCT * FROM s",
+            "SELECT DISTINCT x, y FROM s AS z (x, y)",
+            "SELECT DISTINCT x, y FROM plain AS z (x, y)",
+            "WITH w (x, y) AS (SELECT lake.default.s.* FROM s) SELECT DISTINCT * FROM w",
+            "SELECT 1 AS a, 2 AS b WHERE (1, 2) IN (SELECT * FROM s)",
+            "SELECT DISTINCT concat_ws(' ', array(*)::ARRAY<STRING>) AS both FROM s",
+            "SELECT DISTINCT s.* FROM s, s VERSION AS OF 1 AS old WHERE s._row_id >= 0");
+    for (int at = 0; at < queries.size(); at++) {
+      sql("CREATE VIEW v" + at + " AS " + queries.get(at));
+    }
+    sql("CREATE VIEW counted AS SELECT count(*) AS n FROM s");
+    sql("REPLACE TABLE s AS SELECT b, a, id FROM s, range(2)");
+    sql("CREATE OR REPLACE VIEW plain AS SELECT * FROM s");
+    for (int at = 0; at < queries.size(); at++) {
+      assertThat(sql("TABLE v" + at)).as(queries.get(at)).containsExactly("1 2");
+    }
+    assertThat(sql("SELECT s.* FROM s, v0")).containsExactly("2 1 0", "2 1 1");
+    sql("ALTER TABLE s DROP COLUMN b");
+    assertThat(sql("TABLE counted")).containsExactly("2");
+    refuses("TABLE v3", "UNRESOLVED_COLUMN");
+
+    sql("CREATE TABLE u AS SELECT 7 AS a");
+    sql("CREATE VIEW among AS SELECT a FROM s WHERE a IN (SELECT * FROM u)");
+    sql("ALTER TABLE u RENAME COLUMN a TO z");
+    refuses("TABLE among", "UNRESOLVED_COLUMN");
+  }
+
+  @Test
+  void aViewWhoseFieldsHaveMovedIsRefused() {
+    sql("CREATE TABLE s AS SELECT array(named_struct('a', 1, 'b', 2)) AS p, 3 AS n");
+    sql("CREATE VIEW v AS SELECT p FROM s");
+    sql("CREATE VIEW w AS SELECT n FROM s");
+    assertThat(sql("SELECT p[0].a FROM v")).containsExactly("1");
+    sql("REPLACE TABLE s AS SELECT array(named_struct('b', 2, 'a', 1)) AS p, n FROM s");
+    assertThat(sql("TABLE w")).containsExactly("3");
+    for (String start : List.of("", "CREATE TABLE u AS ", "INSERT INTO s (n) ")) {
+      refuses(start + "SELECT (SELECT max(p[0].a) FROM v) AS n", "has other fields now");
+    }
+  }
+
+  @Test
+  void aViewThatAnotherReplacesKeepsNothingOfItsOldText() {
+    table("t", TableOptions.DEFAULT, 1, 10);
+    sql("CREATE VIEW v AS SELECT kg, id FROM (SELECT * FROM t)");
+    sql("ALTER TABLE t ADD COLUMN n INT");
+    var texts = Map.of("spark", "SELECT * FROM t WHERE n IS NULL");
+    lake.saveView(
+        "v", new SqlView(Fixtures.PAIRS, texts, null, List.of("default"), Map.of()), true);
+    assertThat(sql("SELECT id, kg FROM v")).containsExactly("1 10");
   }
 
   @Test
@@ -98,6 +159,7 @@ class NamesTest extends WithSpark {
             "DROP VIEW IF EXISTS t",
             "SELECT * FROM v VERSION AS OF 0",
             "SELECT * FROM v.changes",
+            "SELECT * FROM v WITH (startingVersion = 2)",
             "SELECT * FROM v WITH (versionAsOf = 0)")) {
       refuses(statement, "");
     }
