@@ -184,3 +184,30 @@ def test_imported_files_stay_where_they_lie_and_come_back(lake: ll.Lake, tmp_pat
     lake.vacuum(full=True)
     table.restore(before)
     assert listed(table.scan()) == old
+
+
+@pytest.mark.parametrize("is_lost", [False, True], ids=["the next commit", "the replace too"])
+def test_a_repair_goes_on_from_either_side_of_it(
+    lake: ll.Lake, table: ll.Table, folder: Path, is_lost: bool
+) -> None:
+    def segments() -> set[Path]:
+        return set(folder.glob("tables/*/log/*/*"))
+
+    before, old, kept = table.version(), listed(table.scan()), segments()
+    lake.sql(REPLACE)
+    kept = kept if is_lost else segments()
+    table.upsert({"depot": ["riga"], "id": [5]})
+    lake.close()
+    for segment in segments() - kept:
+        segment.unlink()
+    with pytest.raises(ll.CorruptError):
+        ll.open(folder).table("shipments").scan().count()
+    ll.open(folder).repair()
+    mended = ll.open(folder)
+    table = mended.table("shipments")
+    expected = (old, ["id"]) if is_lost else (NEW, ["depot"])
+    assert (listed(table.scan()), table.settings().key) == expected
+    mended.sql(REPLACE)
+    table.upsert({"depot": ["oslo"], "id": [7]})
+    assert (ids(table.scan()), listed(table.scan(version=before))) == ([2, 7], old)
+    mended.verify()

@@ -12,6 +12,7 @@ import dev.ledgerline.Lake;
 import dev.ledgerline.Move;
 import dev.ledgerline.NotFoundException;
 import dev.ledgerline.Rows;
+import dev.ledgerline.SqlView;
 import dev.ledgerline.Table;
 import dev.ledgerline.TableOptions;
 import dev.ledgerline.connect.TableBuffer.Step;
@@ -234,6 +235,66 @@ class TaskTest {
     assertThatThrownBy(() -> commit(task, FIRST)).hasMessageContaining("offset 1 of t-0");
     assertThat(Fixtures.rows(table)).containsExactly("1 41.902782123");
     assertThat(table.offsets("connect/sink")).containsEntry("t-0", 1L);
+  }
+
+  private static final Schema SWAPPED =
+      new Schema(List.of(Fixtures.PAIRS.findField("kg"), Fixtures.PAIRS.findField("id")));
+
+  private void replace(Table table, TableOptions options) {
+    table.latest().replacement(SWAPPED, options).create(lake, List.of());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BEFORE_WRITE", "BEFORE_COMMIT"})
+  void recordsThatMeetAReplaceGoByItsColumnsAndKey(Step moment) {
+    Table table = lake.createTable("t", Fixtures.PAIRS);
+    LakeSinkTask task = task(false);
+    var records = values(Map.of("id", 1, "kg", 10), Map.of("id", 1, "kg", 20));
+    task.put(records);
+    watcher =
+        step -> {
+          if (step == moment && table.version() == 0) {
+            replace(table, Fixtures.KEYED);
+          }
+        };
+    assertThatThrownBy(() -> commit(task, FIRST)).isInstanceOf(ConflictException.class);
+    task.put(records);
+    commit(task, FIRST);
+    assertThat(Fixtures.rows(table)).containsExactly("20 1");
+  }
+
+  @Test
+  void offsetsRefuseAReplaceUntilTheyAreReset() {
+    Table table = lake.createTable("t", Fixtures.PAIRS);
+    LakeSinkTask task = task(false);
+    task.put(events(FIRST, 0, 2));
+    commit(task, FIRST);
+    task.put(events(FIRST, 2, 4));
+    assertThatThrownBy(() -> replace(table, TableOptions.DEFAULT))
+        .hasMessageContaining("connect/sink");
+    table.resetWriter("connect/sink");
+    replace(table, TableOptions.DEFAULT);
+    assertThatThrownBy(() -> commit(task, FIRST)).isInstanceOf(FencedException.class);
+    task.put(events(FIRST, 2, 4));
+    commit(task, FIRST);
+    assertThat(Fixtures.rows(table)).containsExactly("0 2", "0 3");
+  }
+
+  @Test
+  void recordsWaitWhileTheirTablesNameIsAViews() {
+    lake.createTable("t", Fixtures.PAIRS);
+    LakeSinkTask task = task(false);
+    task.put(events(FIRST, 0, 2));
+    lake.dropTable("t");
+    var texts = Map.of("spark", "SELECT 1 AS id, 2 AS kg");
+    lake.saveView("t", new SqlView(Fixtures.PAIRS, texts, null, List.of(), Map.of()), false);
+    assertThatThrownBy(() -> commit(task, FIRST)).hasMessageContaining("no table has the name");
+    assertThatThrownBy(() -> task(false).put(events(FIRST, 0, 2))).hasMessageContaining("a view");
+    lake.dropView("t");
+    Table next = lake.createTable("t", Fixtures.PAIRS);
+    task.put(events(FIRST, 0, 2));
+    commit(task, FIRST);
+    assertThat(Fixtures.rows(next)).containsExactly("0 0", "1 0");
   }
 
   @Test

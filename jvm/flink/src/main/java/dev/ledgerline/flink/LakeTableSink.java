@@ -76,7 +76,16 @@ final class LakeTableSink
   /** Fails if no table may have the name. */
   private boolean exists() {
     try (Lake opened = Lake.open(lake.uri(), lake.options())) {
-      opened.table(table);
+      if (finds(() -> opened.view(table))) {
+        throw new ValidationException("\"" + table + "\" is a view, not a table");
+      }
+      return finds(() -> opened.table(table));
+    }
+  }
+
+  private static boolean finds(Runnable lookup) {
+    try {
+      lookup.run();
       return true;
     } catch (NotFoundException missing) {
       return false;
