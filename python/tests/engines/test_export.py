@@ -16,6 +16,7 @@ from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.table import StaticTable
 
 from engines import ROOT, by_id, racing
+from engines.test_trino import start_trino_with
 
 
 def export(uri, *arguments):
@@ -188,6 +189,41 @@ def test_clickhouse_reads_each_export(catalog, monkeypatch):
             url = f"{catalog.endpoint}/{location.removeprefix('s3://')}/"
             query = f"SELECT * FROM icebergS3('{url}', '{catalog.key}', '{catalog.secret}')"
             assert by_id(session.query(query, "ArrowTable")) == expected
+
+
+def without_names(value):
+    parts = list(value.values()) if isinstance(value, dict) else value
+    return [without_names(part) for part in parts] if isinstance(parts, list) else value
+
+
+@pytest.mark.engines
+@pytest.mark.timeout(900)
+def test_trino_registers_and_reads_each_export(catalog, tmp_path):
+    made = []
+    for name, options in {"plain": {}, "buckets": {"partition_by": ["bucket(3, depot)"]}}.items():
+        table = catalog.lake.create_table(name, SCHEMA, key=["id"], **options)
+        for expected in changes(table):
+            made.append((expected, export(catalog.uri, f"e{len(made)}", name)[name]))
+    for expected in catalog.import_and_alter("t"):
+        flags = "t", "--allow-imports", f"{catalog.uri}-t"
+        made.append((expected, export(catalog.uri, f"e{len(made)}", *flags)["t"]))
+    catalog.__exit__()
+    own_catalog = {
+        "iceberg.catalog.type": "TESTING_FILE_METASTORE",
+        "iceberg.register-table-procedure.enabled": "true",
+        "hive.metastore.catalog.dir": "local:///metastore",
+        "fs.local.enabled": "true",
+        "local.location": str(tmp_path),
+    }
+    with start_trino_with(catalog, tmp_path, own_catalog) as trino:
+        trino.sql('CREATE SCHEMA IF NOT EXISTS "default"')
+        for number, (expected, exported) in enumerate(made):
+            trino.sql(
+                f"CALL system.register_table('default', 'e{number}', '{exported['location']}')"
+            )
+            found = trino.sql(f"SELECT * FROM e{number} ORDER BY id")
+            assert found == without_names(expected)
+            assert trino.sql(f"SELECT count(*) FROM e{number}") == [[len(expected)]]
 
 
 def test_it_leaves_out_views_and_outlasts_a_replace(lake, folder, table):

@@ -36,7 +36,13 @@ def start_trino(catalog, folder, identity=NAMED_QUERIES):
         "iceberg.catalog.type": "rest",
         "iceberg.rest-catalog.uri": catalog.url,
         "iceberg.rest-catalog.security": "OAUTH2",
-        **identity,
+    }
+    return start_trino_with(catalog, folder, properties | identity)
+
+
+def start_trino_with(catalog, folder, properties):
+    """On the catalog's bucket, whatever the properties say of where its tables are listed."""
+    properties = properties | {
         "fs.s3.enabled": "true",
         "s3.endpoint": catalog.endpoint,
         "s3.region": "us-east-1",
