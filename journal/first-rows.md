@@ -37,6 +37,7 @@ Three million rows of 12 columns were loaded at once, but for 20 small appends. 
 
 The fuzzer's way `FirstRows` has tables of 40 appends, as its others are too small to be searched. It agreed with DuckDB on ten fresh seeds of 200 queries.
 `python/tests/sql/test_first_rows.py` adds many row groups, imported files, superseded first rows, a transaction's own writes and texts that no bound tells apart. It also deletes the files that must not be opened.
+[An attack](reviews/views-paths-and-first-rows.md) on this and on joins by the key index found no wrong answer.
 
 ## What is left
 

@@ -33,6 +33,7 @@ In the Spark connector a replace with the same columns and settings stays an ove
 
 An attack found two wrong answers in our SQL. The planner knows a table by the last part of its name, so `a.t.id = b.t.id` compared a column with itself, and a `DELETE` took every row.
 And a `*` in a view was bound again at each read, so a list of names or a `UNION` could put values under other names. A property now has the columns that it meant.
+[A second attack](reviews/views-paths-and-first-rows.md) found both fixes too narrow, and the same fault of `*` in Spark's connector.
 
 ## Where they meet other features
 
@@ -47,13 +48,14 @@ Tests are in `api/test_replace.py`, `sql/test_views.py`, `engines/replacing.py` 
 | Vacuum, erasure, pins | The old rows stay for the retention, or a pin. A restore crosses it both ways | Pinned with the tables |
 | Subscribers, named writers | It is refused while they hold places, and stops other readers of changes | Refused |
 | Drop, undrop, backup | As any commit | As a table |
-| Repair | As any commit. Not tested | It knows a view whose creation the lake log has lost |
+| Repair | As any commit: if it is lost, the old columns and key are back | It knows a view whose creation the lake log has lost. If a text is lost, the one before holds |
 | Adopted and imported files | They stay where they lie, and a restore brings them back. Tested with imports | None |
 | The catalog | From Trino and Spark | From Trino and Spark, each in its dialect |
 | Spark's connector | Yes | Yes |
-| Flink, Kafka Connect | Neither has it. Their writers' places refuse one. Not tested with either | A name that is no table's. Not tested |
+| Flink (`ViewsAndReplacesTest`) | Its own `REPLACE TABLE` drops and renames. Ours stops a source, after all the rows before it. A sink's place refuses ours, and once that is reset the job and its savepoints are refused | No statement takes it for a table. A job fails if its table's name passes to one |
+| Kafka Connect (`TaskTest`) | Its offsets refuse one. Once they are reset, or if it has none, its commit is refused, and the records come again by the new columns and key | A running task waits for a table to take the name, as after a drop. A new one fails |
 | Grants | Kept. It needs `manage` (`test_access_rights.py`) | Its reader's rights |
-| Read-only callers | They read either side. Not tested | They read it. Not tested |
+| Read-only callers | They read either side, with a relay or none | They read it, and follow a name from a view to a table and back |
 | No relay | Nothing needs one, and most tests have none | The same |
 
 The build from just before was run on such a lake. It read and appended to other tables, and listed the view among them. It refused to read or write the view or the replaced table, and to drop, rename, vacuum or back up.
