@@ -274,7 +274,11 @@ impl<'a> Rounds<'a> {
             let (table, shards, took) = (view.table().name(), shards.len(), began.elapsed());
             tracing::info!(table, shards, ?took, "read the keys");
             // So that the shards which are being resolved do not wait for these to catch up.
-            Box::pin(rows.follow(view.table().version().await?)).await
+            let rows = Box::pin(rows.follow(view.table().version().await?)).await?;
+            let (commits, took) =
+                (rows.as_ref().map(|it| it.version() - view.version()), began.elapsed() - took);
+            tracing::info!(table, commits, ?took, "followed the log from there");
+            Ok(rows)
         };
         (self.loading, self.sought, self.lacked_room) = (Some(Task::spawn(load)), shards, None);
     }
