@@ -32,6 +32,8 @@ pub struct Crew {
 #[derive(Clone, Copy, Debug, Default)]
 struct Own {
     claimed: Shards,
+    /// Those that it has seen in other seats.
+    ceded: Shards,
     /// Those whose keys it has, which it would rather claim than others.
     loaded: Shards,
     /// Since when its seat has had all its share, and those same shards.
@@ -57,6 +59,11 @@ impl Crew {
         let mut own = self.shards.lock();
         own.loaded = loaded;
         own.claimed
+    }
+
+    /// The shards that others answer for. It knows of none until it has looked.
+    pub fn ceded(&self) -> Shards {
+        self.shards.lock().ceded
     }
 
     /// Whether its shards are likely to stay its own, with no more to come. To take up any number of
@@ -95,6 +102,7 @@ async fn stay_seated(table: Table, own: Arc<Mutex<Own>>) -> Result<()> {
             let others =
                 Vec::from_iter(others.filter(|(id, _)| *id != lease.id()).map(|(_, seat)| seat));
             let (loaded, taken) = (own.lock().loaded, taken_by(&others));
+            own.lock().ceded = taken;
             seat.shards = seat.shards - taken;
             if let Some(next) = next_seat(seat, loaded, &others)
                 && lease.hold_for(Chore::Share(next)).await.unwrap_or(false)

@@ -60,8 +60,8 @@ pub struct LiveRows {
     resolved: Vec<Version>,
     /// Its own last resolve, which it may read in the log before it is told that it is saved.
     own: Option<Scope>,
-    /// It goes on resolving any other shards only until somebody else does.
-    pub claimed: Shards,
+    /// It goes on resolving these only until somebody else does. It keeps the others whoever resolves them.
+    pub ceded: Shards,
 }
 
 /// How many rows a version has, with those that are superseded.
@@ -94,7 +94,7 @@ impl LiveRows {
             unresolved: Vec::new(),
             resolved: vec![0; Shards::COUNT as usize],
             own: None,
-            claimed: shards,
+            ceded: Shards::default(),
         };
         let (mut plans, effort) = (view.marked_plans(files), loaded.effort());
         while let Some(plan) = plans.try_next().await? {
@@ -246,7 +246,7 @@ impl LiveRows {
             let Some(Scope { shards, through }) = commit.change.scope() else { continue };
             shards.iter().for_each(|shard| self.resolved[shard as usize] = through);
             if commit.change.scope() != self.own {
-                kept = kept - (shards - self.claimed);
+                kept = kept - (shards & self.ceded);
             }
         }
         if kept != before {

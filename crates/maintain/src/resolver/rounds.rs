@@ -257,7 +257,7 @@ impl<'a> Rounds<'a> {
             self.begin_to_load(view, missing);
         }
         let Some(rows) = &mut self.rows else { return Ok(LEAST_PAUSE) };
-        rows.claimed = claimed;
+        rows.ceded = self.crew.as_ref().map_or(Shards::default(), Crew::ceded);
         self.keep_up(view).await.map(|()| Duration::ZERO)
     }
 

@@ -4,6 +4,7 @@ use ledgerline::chore::Seat;
 use ledgerline_format::Shards;
 use ledgerline_format::feature::SHARDED_RESOLVES;
 use ledgerline_keys::RowMap;
+use ledgerline_maintain::BacklogLimits;
 
 use super::*;
 
@@ -115,6 +116,51 @@ async fn a_lone_maintainer_keeps_its_keys_on_disk_and_gives_up_its_seat_when_the
         assert_eq!(shares(&table).await, [0; 0]);
         running.abort();
     }
+}
+
+#[test]
+fn a_maintainer_that_is_behind_reads_no_key_again_when_another_resolves() {
+    on_each_seed(0..4, |seed| {
+        simulate(async {
+            let (world, mut dice) = (World::new(Profile::S3, seed), SmallRng::seed_from_u64(seed));
+            let (table, mut all) = loaded(&world, Duration::from_hours(1)).await;
+            let left_alone = [("auto-compact".into(), Some("false".into()))].into();
+            table.configure(None, None, None, left_alone).await.unwrap();
+            let files = table.view(Target::Latest).await.unwrap().files(&Filter::ALL).await;
+            let old = files.unwrap().into_iter().filter_map(|it| it.file.location.key(table.id()));
+            let old = Vec::from_iter(old);
+
+            let (lake, bucket) = process(&world);
+            let limits = BacklogLimits { keys: 50_000, ..BacklogLimits::default() };
+            let maintainer = Maintainer::new(&lake).within(limits);
+            let running = tokio::spawn(async move { drop(maintainer.run(pending()).await) });
+            stream(&table, &mut dice, &mut all, 20 * SECOND).await;
+
+            // It cannot read new rows for a while, and so asks for help.
+            let (thaw, read_again) = (Instant::now() + 9 * SECOND, Arc::new(Mutex::new(0)));
+            let count = read_again.clone();
+            bucket.script(move |_, key| {
+                *count.lock() += usize::from(old.iter().any(|it| it == key));
+                let stall = thaw.checked_duration_since(Instant::now()).map(Fault::Stall);
+                stall.filter(|_| key.contains("/data/"))
+            });
+            table.upsert(rows(&[(1, 1)])).await.unwrap();
+            all.insert(1, 1);
+            for _ in 0..4 {
+                weigh_down(&table).await;
+                sleep(SECOND).await;
+            }
+            while shares(&table).await.is_empty() {
+                assert!(thaw.elapsed() < LEASE, "it took no seat");
+            }
+            while table.view(Target::Latest).await.unwrap().resolve().await.unwrap().is_none() {}
+
+            stream(&table, &mut dice, &mut all, 15 * SECOND).await;
+            assert_eq!(*read_again.lock(), 0);
+            check_prompt(&world, &table, &mut dice, &mut all, &[Shards::COUNT]).await;
+            running.abort();
+        });
+    });
 }
 
 #[test]
