@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_commit::Delivery;
-use ledgerline_format::{Request, codec};
+use ledgerline_format::{Action, Request, Version, codec};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::admission::Priority;
@@ -25,11 +25,21 @@ const REFUSED_PAUSE: Duration = Duration::from_secs(1);
 /// A relay sends a call away for longer than this, so that a read gives up.
 pub(super) const REFUSAL: Duration = Duration::from_secs(2);
 
+/// Whether it is a resolve, or the reservation of a chore, which may throttle. A table's writers and
+/// readers make more work for as long as those wait, and each table has few of them at once.
+fn relieves(action: &Action) -> bool {
+    match action {
+        Action::Change(change) => change.scope().is_some(),
+        Action::Reserve(reservation) => reservation.seen == Version::MAX,
+        _ => false,
+    }
+}
+
 impl Call {
     pub(super) fn priority(&self) -> Priority {
         match self {
             Self::Submit { request: Request::Write(write), forwarded: false, .. }
-                if write.part.is_none() =>
+                if write.part.is_none() && !relieves(&write.action) =>
             {
                 Priority::Commit
             }

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_bucket::testing::Profile;
-use ledgerline_format::TableId;
-use ledgerline_kit::{Process, World, on_each_seed, simulate};
+use ledgerline_commit::Edit;
+use ledgerline_format::{Action, Basis, Change, FileId, Operation, Reservation, TableId, Version};
+use ledgerline_kit::{Process, World, edit, on_each_seed, simulate};
 use ledgerline_relay::Via;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -54,6 +55,15 @@ impl Lake {
         }
     }
 
+    /// Does some work, during which under an eighth of the commits that were waiting may be saved.
+    async fn ahead_of_the_backlog<T>(self: &Arc<Self>, work: impl Future<Output = T>) -> T {
+        let (waiting, before) = (Arc::strong_count(self) - 1, self.saved.lock().len());
+        let done = work.await;
+        let first = self.saved.lock().len() - before;
+        assert!(first < waiting / 8, "{first} commits went first, when {waiting} were waiting");
+        done
+    }
+
     /// The commits saved in a second, over the last `span`.
     fn rate(&self, span: Duration) -> f64 {
         let saved = self.saved.lock().iter().filter(|(_, at)| at.elapsed() < span).count();
@@ -95,4 +105,35 @@ async fn surge(seed: u64) {
         stats.won.load(Relaxed) + stats.lost.load(Relaxed)
     };
     assert_eq!(lake.writers.iter().map(strayed).sum::<u64>(), 0, "writers raced the relay");
+}
+
+#[test]
+fn resolves_and_the_reservations_of_chores_go_ahead_of_a_backlog() {
+    on_each_seed(1..3, |seed| simulate(upkeep_in_a_surge(seed)));
+}
+
+async fn upkeep_in_a_surge(seed: u64) {
+    let lake = Lake::start(seed).await;
+    let (me, table) = (&lake.writers[0], lake.tables[0]);
+    let mut version = me.append(&[table]).await.unwrap().marks[0].version;
+    let upkeep = async {
+        sleep(SECOND * 4).await;
+        for _ in 0..4 {
+            let (files, seen) = ([FileId::MAX].into(), Version::MAX);
+            let chore = Reservation { id: 1, files, seen, lock: None, throttle: None };
+            let reserve = me.writer.record(table.into(), Action::Reserve(chore));
+            lake.ahead_of_the_backlog(reserve).await.unwrap().unwrap();
+
+            let (operation, resolves) = (Operation::Resolve, Some(version));
+            let resolve = edit(table, Change { operation, resolves, ..Change::default() });
+            let basis = Some(Basis { version, read: None, seen: None });
+            let resolve = me.writer.commit(vec![Edit { basis, ..resolve }]);
+            version = lake.ahead_of_the_backlog(resolve).await.unwrap().marks[0].version;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = upkeep => {}
+        () = lake.offer(REQUESTS_A_SECOND, SECOND * 40) => panic!("upkeep outlasted the surge"),
+    }
 }
