@@ -141,4 +141,5 @@ def test_a_relay_takes_no_voucher_if_its_store_checks_no_signature(uri, proxy, m
     with Server("--lake", uri, "relay", "--listen", "127.0.0.1:0") as server:
         server.wait_until_healthy()
         assert ll.open(uri, via="relay").table("t").append(rows(2)).version == 2
-        assert ("own_permits_total 1" in requests.get(f"{server.url}/metrics").text) != checks
+        counts = requests.get(f"{server.url}/metrics").text.splitlines()
+        assert f"ledgerline_relay_own_permits_total {0 if checks else 1}" in counts
