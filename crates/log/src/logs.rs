@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 
 use crate::guard::WIDE_LOOKS;
 use crate::open::Open;
-use crate::read::{Head, Observed};
+use crate::read::{Head, Observed, Searches};
 use crate::{Log, Remote};
 
 const MOST_GUESSES: usize = 131_072;
@@ -28,6 +28,7 @@ pub(crate) struct Shared {
     /// The labels read by a process that has not read the lake log.
     labels: Mutex<BTreeMap<String, TableId>>,
     pub remote: OnceLock<Arc<dyn Remote>>,
+    pub searches: Searches,
     wide_looks: Arc<Semaphore>,
     open: Mutex<Open>,
 }
@@ -46,6 +47,7 @@ impl Logs {
             observed,
             labels: Mutex::default(),
             remote: OnceLock::new(),
+            searches: Searches::default(),
             wide_looks: Arc::new(Semaphore::new(WIDE_LOOKS)),
             open: Mutex::new(Open::new()),
         }))

@@ -252,12 +252,12 @@ impl Logs {
         Err(Error::corrupt(&layout::segment(log.id, position), problem))
     }
 
-    /// Searches the only stretch of the lake log that could hold a forgotten verdict.
+    /// Searches the lake log for a forgotten verdict, and again if cleanup overtakes that.
     async fn old_verdict(&self, part: Undecided, lake: &Head) -> Result<Option<Verdict>> {
         let log = self.lake();
         let (mut lake, mut rounds) = (lake.clone(), Rounds::of(self));
         loop {
-            let result = search(&log, &lake, part).await;
+            let result = self.0.searches.verdict_on(&log, &lake, part).await;
             if !matches!(result, Err(Error::Expired(_) | Error::Corrupt { .. })) {
                 return result;
             }
@@ -269,26 +269,6 @@ impl Logs {
             lake = Head::clone(&later);
         }
     }
-}
-
-async fn search(log: &Arc<Log>, lake: &Head, part: Undecided) -> Result<Option<Verdict>> {
-    let start = match lake.floors.checkpoint() {
-        Some(lowest) if lowest.position >= part.since => Some(lowest),
-        _ => log.checkpoint_where(lake, |checkpoint| checkpoint.position <= part.since).await?,
-    };
-    let mut replay = log.replay(lake, start);
-    while let Some(run) = replay.next().await? {
-        for record in run.segments.into_iter().flat_map(|segment| segment.records) {
-            match record {
-                Record::Verdict(verdict, _) if verdict.decides(part) => return Ok(Some(verdict)),
-                _ => {}
-            }
-        }
-        if replay.state().catalog.answer(part) == Some(Answer::Forgotten) {
-            break;
-        }
-    }
-    Ok(None)
 }
 
 fn noted(log: &Log, mut head: Arc<Head>, verdicts: &[Verdict]) -> Arc<Head> {

@@ -3,10 +3,11 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ledgerline_bucket::testing::{Fault, Profile};
+use futures::future::join_all;
+use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::{
-    Action, ClientId, LogId, Part, Position, Record, RequestId, Ruling, Segment, TxnId, Verdict,
-    codec, layout,
+    Action, ClientId, LogId, Part, Position, Record, RequestId, Ruling, Segment, TableId, TxnId,
+    Verdict, codec, layout,
 };
 use ledgerline_kit::World;
 use ledgerline_log::{Logs, Target};
@@ -135,4 +136,52 @@ async fn the_head_that_is_read_for_a_lapsed_part_keeps_the_verdicts_before_it() 
         state.note(&verdict, &mut Vec::new());
     }
     assert_eq!(state.table.mark.version, 1);
+}
+
+/// An overload leaves such parts behind, and they stay until their tables are next written.
+#[tokio::test(start_paused = true)]
+async fn a_relays_readers_share_one_search_for_forgotten_verdicts() {
+    let world = World::new(Profile::S3, 1);
+    let process = world.process(Via::Direct);
+    let (logs, mut tables) = (&process.logs, Vec::new());
+    for number in 0..20 {
+        tables.push(process.create(&format!("t{number}")).await);
+    }
+    process.writer.close().await;
+    let (process, lake) = (world.process(Via::Direct), logs.lake());
+    process.writer.checkpoint(&lake, &lake.refresh().await.unwrap()).await.unwrap().unwrap();
+    let since = lake.refresh().await.unwrap().state.position;
+    for (number, &table) in (0..).zip(&tables) {
+        let (txn, action) = (txn(logs, number), Action::Change(process.staged(table).await.into()));
+        let part = Some(Part { attempt: 0, since, tables: [table].into(), ..Part::default() });
+        plant(logs, table.into(), |_| Record::Accepted {
+            id: txn.request,
+            action,
+            part,
+            time: None,
+        })
+        .await;
+        // The others never get a verdict.
+        if number % 2 == 1 {
+            let ruling = Ruling::commit(logs.objects().now(), None);
+            let commit =
+                |position| Record::Verdict(Verdict { txn, position, ruling }, [table].into());
+            plant(logs, LogId::Lake, commit).await;
+        }
+    }
+    pass_generations(logs, 3).await;
+    world.start_relay("a").await;
+    sleep(Duration::from_secs(2)).await;
+
+    let roots = world.count_keys(Some(Verb::Get), "lake/checkpoints".to_owned());
+    let read = async |(number, table): (u64, &TableId)| {
+        let me = world.newcomer();
+        let view = me.writer.view_named(&format!("t{number}"), Target::Latest).await.unwrap();
+        assert_eq!((view.mark.version, me.logs.has_read(*table)), (number % 2, false));
+    };
+    for _ in 0..3 {
+        join_all((0..).zip(&tables).map(read)).await;
+    }
+    // One may be sent twice.
+    assert!((1..=2).contains(&roots.load(Relaxed)), "{roots:?} gets of the lake's root");
 }
