@@ -10,7 +10,7 @@ use std::time::Duration;
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{LogId, Time, codec, layout};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Member, Relay, Relays};
 
@@ -19,6 +19,9 @@ const EVERY: Duration = Duration::from_secs(1);
 const BELIEVED_FOR: Duration = Duration::from_millis(2500);
 /// A bucket that takes longer than this to answer is no better than a silent relay.
 pub(super) const BUCKET_TIMEOUT: Duration = Duration::from_secs(2);
+/// A crowd has a beacon's key throttled just when its relay is busiest. So one that cannot be read
+/// counts as none only after this long without a word from it or from its relay.
+const UNREADABLE_FOR: Duration = Duration::from_secs(6);
 
 /// When it was written, by the relay's clock. A wrong clock costs only time.
 #[derive(Debug, Serialize, Deserialize)]
@@ -49,16 +52,19 @@ impl Relay {
 }
 
 impl Relays {
-    /// Whether a relay has just said that it is behind. None if the bucket does not answer.
+    /// Whether a relay has just said that it is behind. None if the bucket does not tell.
     pub(super) async fn is_behind(&self, relay: &Member) -> Option<bool> {
         let (key, asked) = (key(relay), self.objects.now());
+        let (contact, began) = (self.contact(relay), Instant::now());
         let read = self.objects.read_advice::<Beacon>(&key, Hedging::Prompt);
-        match timeout(BUCKET_TIMEOUT, read).await {
-            Ok(Ok(beacon)) => Some(beacon.is_some_and(|Beacon(time)| {
+        if let Ok(Ok(beacon)) = timeout(BUCKET_TIMEOUT, read).await {
+            contact.note_beacon_read();
+            return Some(beacon.is_some_and(|Beacon(time)| {
                 asked.since(time).max(time.since(self.objects.now())) < BELIEVED_FOR
-            })),
-            // One shard of the store must not keep writers with a dead relay.
-            _ => self.reaches_bucket(BUCKET_TIMEOUT / 4).await.then_some(false),
+            }));
         }
+        // One shard of the store must not keep writers with a dead relay.
+        let is_overdue = contact.note_beacon_unread(began) >= UNREADABLE_FOR;
+        (is_overdue && self.reaches_bucket(BUCKET_TIMEOUT / 4).await).then_some(false)
     }
 }

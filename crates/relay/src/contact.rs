@@ -35,6 +35,8 @@ struct Heard {
     pinged: Option<(Instant, Health)>,
     /// When a slow ping ended, and how long it took.
     slowest_ping: Option<(Instant, Duration)>,
+    /// When the first of the gets of its beacon began that have failed since the last that did not.
+    unread_beacon: Option<Instant>,
     /// For each [`Priority`], until when it has asked to be sent no more.
     full_until: [Option<Instant>; 3],
 }
@@ -51,6 +53,17 @@ impl Contact {
     /// For how much of the time since `start` nothing good has been heard of it.
     pub fn silence_since(&self, start: Instant) -> Duration {
         self.heard.lock().replied.map_or(start, |at| at.max(start)).elapsed()
+    }
+
+    pub fn note_beacon_read(&self) {
+        self.heard.lock().unread_beacon = None;
+    }
+
+    /// A get of its beacon has failed. Returns for how long neither that nor the relay has been heard.
+    pub fn note_beacon_unread(&self, began: Instant) -> Duration {
+        let heard = &mut *self.heard.lock();
+        let earlier = heard.unread_beacon.filter(|since| heard.replied < Some(*since));
+        heard.unread_beacon.insert(earlier.unwrap_or(began)).elapsed()
     }
 
     pub fn note_ping(&self, health: Health) {

@@ -42,7 +42,7 @@ enum Finding {
     /// The bucket has answered, and the relay has had as long again.
     Outdone,
     Behind,
-    /// The bucket is no better.
+    /// The bucket is no better, or withholds the beacon.
     Nothing,
 }
 

@@ -327,7 +327,7 @@ impl Reader {
             let within = FIRST_PING_TIMEOUT.max(self.objects.usual_read() * 4);
             let overdue = async {
                 stay_awake(within).await;
-                while self.relays.is_behind(relay).await == Some(true) {
+                while self.relays.is_behind(relay).await != Some(false) {
                     self.objects.pause(BEHIND_PAUSE).await;
                 }
             };

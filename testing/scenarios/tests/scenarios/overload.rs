@@ -1,6 +1,7 @@
 //! A relay with more calls than it has time for.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use futures::future::try_join_all;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::TableId;
 use ledgerline_kit::{Process, World, edit};
+use ledgerline_log::Target;
 use ledgerline_relay::{Via, roster};
 use tokio::time::{sleep, timeout};
 
@@ -120,4 +122,41 @@ async fn writers_stay_with_a_relay_that_is_too_far_behind_to_answer_pings_and_sa
     behind.abort();
     world.wires.freeze("a");
     timeout(Duration::from_secs(5), me.append(&tables)).await.unwrap().unwrap();
+}
+
+#[test]
+fn callers_who_are_refused_a_relays_beacon_stay_with_it_but_not_for_ever() {
+    crate::meets_its_limit_on(1..9, async |seed| {
+        let world = World::new(Profile::S3, seed);
+        let tables = [world.process(Via::Direct).create("t").await];
+        let relay = world.start_relay("a").await;
+        let [writers, readers] = [(); 2].map(|()| [(); 20].map(|()| world.newcomer()));
+        try_join_all(writers.iter().map(|me| me.append(&tables))).await.unwrap();
+        let strayed = Arc::new(AtomicU64::new(0));
+        for me in writers.iter().chain(&readers) {
+            let strayed = strayed.clone();
+            me.bucket.script(move |_, key| {
+                strayed.fetch_add(key.contains("/log/").into(), Relaxed);
+                key.starts_with("lake/permits/").then_some(Fault::Throttled)
+            });
+        }
+
+        world.wires.delay(Duration::from_secs(2));
+        let behind = tokio::spawn(async move {
+            loop {
+                relay.fall_behind();
+                sleep(Duration::from_millis(30)).await;
+            }
+        });
+        let appends = try_join_all(writers.iter().map(|me| me.append(&tables)));
+        let reads =
+            try_join_all(readers.iter().map(|me| me.writer.view_named("t", Target::Latest)));
+        tokio::try_join!(appends, reads).unwrap();
+        let strayed = strayed.load(Relaxed);
+
+        behind.abort();
+        world.wires.freeze("a");
+        timeout(Duration::from_secs(12), writers[0].append(&tables)).await.unwrap().unwrap();
+        crate::at_most(0, strayed, "requests of callers went to the log")
+    });
 }
