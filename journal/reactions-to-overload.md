@@ -47,6 +47,22 @@ Beside 300 new readers a second on a link of 1 MB, 775 to 884 of 1,000 commits t
 
 With one post at a time and a pause after a slow one, a single table kept its rate, but six tables saved half of theirs: their followers' reads of the boards filled the store. Longer pauses after posts made some runs collapse, since a follower took its own pause for neglect, and raced the leader. Reads now pause too, and no pause counts as neglect.
 
+## A beacon that cannot be read
+
+In [`fleet`](where-the-time-goes.md#the-third-table), 40% of 16,100 gets of beacons a second failed. A caller whose get failed asked for a random key, and if that was answered it took the relay for dead. So the crowd's own gets sent it to the bucket.
+A new reader did not even ask for the random key to be answered: whenever the bucket told it nothing, it took itself to be behind a firewall.
+
+A beacon that cannot be read now counts as none only after 6 s without a word from it or from the relay. With 20 writers and 20 new readers who are refused a busy relay's beacon, about 440 to 480 of their requests went to the log. Now none does, on eight seeds.
+The price is that a frozen relay whose beacon's shard is down too is left after 6 to 8 s, where it took 2.5. The gets are as many as before. To spread the beacon over several keys was not built.
+
+## Searches for forgotten verdicts
+
+In that run relays fetched the lake's root 96 times a second. [An earlier run](runs/fleet-times.md) had 76 for readers, beside 9,135 gets of the lake log, which is 120 for each: the first two runs of a replay.
+An overload leaves parts undecided for longer than the lake's state remembers. Each read of such a table replayed the lake log from a root, once for each part, and went on doing so until the table was written.
+
+A process now keeps what a search has found for 15 s, for all the parts that began after one checkpoint. Sixty reads of twenty such tables fetched the root 60 times, and now do so once or twice. That this was `fleet`'s cause is inferred from those counts, and it has not been run again.
+To remember each part's verdict by itself would have left one search for each of thousands of parts.
+
 ## What is left
 
 - When a surge first fills the store, an inbox saves well under four fifths of its rate for about eight seconds, until its followers have spread out. It then saves two to three times that rate, and makes up for them.

@@ -49,6 +49,18 @@ A prototype made the requests of vouchers with the relay's own key, and enforced
 - **A proxy that signs anew** would make every voucher pass. So a relay first has its store refuse a wrong signature.
 - **A stall of all tables' puts sent writers to the bucket,** since their proofs were held against a put under `lake/`. That was always so, but the simulated network had no permits. A writer now leaves only if a put beside the log's segments succeeds, and a last try of its permit fails.
 
+## A get proves less than a put
+
+[A review](reviews/vouchers.md#left-open) left two ways to read a table through a relay: another's voucher on Azure, and a copy of a bookmark with its original's date in another tenant. A gateway that gives such a copy showed the second on a real relay.
+
+| Option | |
+|---|---|
+| Sign `rscd` on Azure | Not built. It needs a signer of our own, for keys of both kinds |
+| The relay puts random bytes at a permit, and the reader signs a get of that | Not built. It would end both ways, for a put and one round more in each minute, and is a new kind of voucher |
+| **Serve readers only where the signature covers the relay and the address means one bucket** | Chosen |
+
+So on Azure, Ceph and MinIO readers and subscribers now go to the bucket, as on Google, unless a relay has `LEDGERLINE_TRUST_READ_VOUCHERS=1`. A new handle opens its table there too. What that costs was not timed. Writers' vouchers serve as before: a refused read used to stop those too.
+
 ## What was not won back
 
 A transaction after a rest still takes up to 4.5 round trips, where it once took 2.5. Those are not proofs, but [looks for lost segments](bugs/commits-on-a-lost-segment.md), which must end before a claim. The tables' looks could go beside the lake's, for 3.5.

@@ -33,7 +33,7 @@ The third and fourth rows are two ways in which overload turned signers to permi
 
 ## Left open
 
-All of these are from reading.
+All of these are from reading. The first two now need a setting, [which is off](../relay-rights.md#a-get-proves-less-than-a-put).
 
 - An Azure SAS covers no header, and `object_store` signs no other field. So a relay that is shown a reader's voucher for another lake, as a fresh copy's original is, can use it at that lake's relays under a tag of its own, if it has a nonce. To sign `rscd` would end that, and needs a signer of our own.
 - On a store with tenants, a copy of a bookmark or a first segment that was made in the same second passes for its original.

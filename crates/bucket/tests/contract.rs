@@ -88,7 +88,8 @@ async fn check_cloud(bucket: Arc<dyn Bucket>) {
 
 /// `forger` has the lake's address and a wrong secret.
 async fn check_vouchers(uri: &str, forger: Arc<dyn Bucket>) {
-    let (signer, sender, copy) = (plain(uri), plain(uri), plain(&format!("{uri}-copy")));
+    let sender = open(uri, [("trust_read_vouchers", "true")]).unwrap();
+    let (signer, copy) = (plain(uri), plain(&format!("{uri}-copy")));
     assert_eq!(signer.credential().await.unwrap(), sender.credential().await.unwrap());
     for other in [&forger, &copy] {
         assert_ne!(signer.credential().await.unwrap(), other.credential().await.unwrap());
@@ -137,6 +138,11 @@ async fn check_vouchers(uri: &str, forger: Arc<dyn Bucket>) {
     }
     let door = signer.get("door", None).await.unwrap();
     assert_eq!(judge(&get, signer.sign(&get).await).await, Redemption::Granted(door));
+    let by_default = signer.redeem(&get, &signer.sign(&get).await.unwrap()).await.unwrap();
+    assert_eq!(
+        by_default != Redemption::Foreign,
+        uri.starts_with("s3") && signer.has_global_name()
+    );
     let unsigned_body = signer.sign(&errand(Access::Write, "permit")).await;
     assert_eq!(judge(&put, unsigned_body).await, Redemption::Granted(None));
     assert_eq!(signer.get("permit", None).await.unwrap().unwrap().bytes, "word");

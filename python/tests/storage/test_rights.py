@@ -90,7 +90,10 @@ def new_user(*flags: str) -> str:
 
 
 @pytest.fixture
-def guarded() -> Iterator[Guarded]:
+def guarded(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> Iterator[Guarded]:
+    """Its relay serves readers, unless the test's parameter says otherwise."""
+    if getattr(request, "param", True):
+        monkeypatch.setenv("LEDGERLINE_TRUST_READ_VOUCHERS", "1")
     root, user = secrets.token_hex(8), new_user()
     uri = f"s3://{os.environ['LEDGERLINE_TEST_BUCKET']}/{root}"
     with ll.open(uri) as lake:
@@ -112,6 +115,20 @@ def test_a_policy_that_denies_one_table_holds_through_a_relay(guarded: Guarded) 
     assert own_permits(guarded.relay) == 0
     with denied():
         lake.table("shut").scan().count()
+
+
+@pytest.mark.ceph
+@pytest.mark.parametrize("guarded", [False], indirect=True)
+def test_where_there_may_be_tenants_a_relay_takes_commits_and_serves_no_reader(
+    guarded: Guarded,
+) -> None:
+    everything, logs = allow(GET + PUT, f"{guarded.root}/*"), f"{guarded.root}/*/log/*"
+    guarded.give(everything, deny(PUT, logs))
+    assert guarded.open().table("open").append(rows(2)).version == 2
+    assert (ids(guarded.open().table("open").scan()), own_permits(guarded.relay)) == ([1, 2], 0)
+    guarded.give(everything, deny(GET, logs))
+    with denied():
+        guarded.open().table("open").scan().count()
 
 
 @pytest.mark.ceph

@@ -66,12 +66,20 @@ def files():
     )
 
 
-@pytest.mark.parametrize("server", [None, "AmazonS3"])
+@pytest.mark.parametrize(
+    ("server", "doors"), [(None, "copied"), ("AmazonS3", "copied"), ("AmazonS3", "alike")]
+)
 def test_a_key_that_leads_to_a_copy_in_another_store_has_no_right_here(
-    uri, behind, tmp_path, server
+    uri, behind, tmp_path, monkeypatch, server, doors
 ):
+    """The objects that readers' vouchers get are alike if they were copied within their second."""
+    if doors == "copied":
+        monkeypatch.setenv("LEDGERLINE_TRUST_READ_VOUCHERS", "1")
+
     def route(method, path, forward):
-        status, headers, body = forward(elsewhere) if is_by("copy", forward) else forward()
+        is_alike = doors == "alike" and method == "GET" and "ledgerline-voucher" in forward.headers
+        is_elsewhere = is_by("copy", forward) and not is_alike
+        status, headers, body = forward(elsewhere) if is_elsewhere else forward()
         return status, [(k, server or v) if k == "server" else (k, v) for k, v in headers], body
 
     source = files()

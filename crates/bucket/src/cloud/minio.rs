@@ -2,20 +2,7 @@
 //! Its replies do not tell its version, so only the user can say that theirs has the fix.
 
 use http::HeaderMap;
-use ledgerline_format::{Error, Result};
-
-use super::settings::invalid;
-use crate::open::{is_switched_on, switch};
-
-const OPTION: &str = "trust_minio";
-
-/// Takes our option from among `object_store`'s, and says whether the user trusts MinIO.
-pub fn take_trust(options: &mut Vec<(String, String)>) -> Result<bool> {
-    match options.extract_if(.., |(key, _)| key == OPTION).last() {
-        Some((_, it)) => switch(&it).ok_or_else(|| invalid("trust_minio must be true or false")),
-        None => Ok(is_switched_on("LEDGERLINE_TRUST_MINIO")),
-    }
-}
+use ledgerline_format::Error;
 
 /// Whether MinIO sent these headers. A proxy may have put its own name in `Server`.
 pub fn has_sent(headers: &HeaderMap) -> bool {

@@ -73,7 +73,8 @@ pub fn open(
     then: &Surroundings,
 ) -> ledgerline_format::Result<Arc<dyn Bucket>> {
     let (mut options, heard, pool) = (options.to_vec(), Heard::default(), Pool::new());
-    let trusts_minio = minio::take_trust(&mut options)?;
+    let trusts_minio = settings::take_switch(&mut options, "trust_minio")?;
+    let trusts_read_vouchers = settings::take_switch(&mut options, vouchers::TRUST_READS)?;
     let then = &mut then.clone();
     let Clients { first, recipe } = clients::build(url, &mut options, then, &heard, &pool)?;
     Ok(Arc::new(Cloud {
@@ -85,6 +86,7 @@ pub fn open(
         pool,
         heard,
         trusts_minio,
+        trusts_read_vouchers,
         scrutiny: Scrutiny::default(),
         order: Order::of(url, &options, then)?,
     }))
@@ -150,6 +152,7 @@ struct Cloud {
     pool: Arc<Pool>,
     heard: Heard,
     trusts_minio: bool,
+    trusts_read_vouchers: bool,
     scrutiny: Scrutiny,
     order: OnceLock<Order>,
 }

@@ -8,7 +8,7 @@ use object_store::azure::AzureConfigKey as Azure;
 use object_store::gcp::GoogleConfigKey as Google;
 
 use crate::Surroundings;
-use crate::open::switch;
+use crate::open::{is_switched_on, switch};
 
 /// The name of one of a provider's settings.
 pub trait Key: FromStr + AsRef<str> + PartialEq + 'static {
@@ -210,4 +210,14 @@ fn no_such_option(name: &str) -> Error {
 
 pub fn invalid(why: impl std::fmt::Display) -> Error {
     Error::InvalidInput(format!("check the storage options: {why}"))
+}
+
+/// Takes one of our options from among `object_store`'s. It is off unless it or its variable is on.
+pub fn take_switch(options: &mut Vec<(String, String)>, name: &str) -> Result<bool> {
+    match options.extract_if(.., |(key, _)| key == name).last() {
+        Some((_, it)) => {
+            switch(&it).ok_or_else(|| invalid(format!("{name} must be true or false")))
+        }
+        None => Ok(is_switched_on(&format!("LEDGERLINE_{}", name.to_uppercase()))),
+    }
 }

@@ -18,7 +18,13 @@ use super::s3::modified;
 use super::signatures::{PURPOSE, Provider, Signature};
 use super::triage::{failure, is_missing};
 use crate::voucher::READ_BYTES;
-use crate::{Access, Errand, Failure, Object, Redemption};
+use crate::{Access, Bucket, Errand, Failure, Object, Redemption};
+
+/// Has a relay serve readers where their vouchers fall short of a proof, which saves a cold read
+/// most of its rounds and a subscriber its polling. It is off, since it lets in whoever has seen a
+/// voucher on Azure, or has a well-timed copy of one object in another tenant. Turn it on where the
+/// store has no tenants, or all who read the roster may read every table. See journal/relay-rights.md.
+pub const TRUST_READS: &str = "trust_read_vouchers";
 
 /// Signs and sends vouchers at one endpoint.
 pub struct Notary {
@@ -157,11 +163,21 @@ impl Cloud {
         let _turn = self.pool.turn(0).await;
         let client = self.endpoints().choose(&errand.key);
         let Some(notary) = &client.notary else { return Ok(Redemption::Foreign) };
+        if errand.access == Access::Read && !self.judges_readers(notary) {
+            return Ok(Redemption::Foreign);
+        }
         let test = || Box::pin(notary.refuses_a_forgery(&self.root, errand));
         let is_judged = self.scrutiny.0[errand.access as usize].get_or_try_init(test);
         let send = notary.send(&self.root, signed, errand, signature, self.heard.store());
         let sent = futures::try_join!(send, is_judged);
         client.finish(sent.map(|(it, is_judged)| if *is_judged { it } else { Redemption::Foreign }))
+    }
+
+    /// A put names its relay in its key, and has bytes that the relay chose. A get has neither, so its
+    /// signature must cover its purpose, and its address must mean one bucket.
+    fn judges_readers(&self, notary: &Notary) -> bool {
+        self.trusts_read_vouchers
+            || matches!(notary.provider, Provider::S3 { .. }) && self.has_global_name()
     }
 
     /// The lake's URL and the signature, if a voucher is for this errand at one of this store's endpoints.

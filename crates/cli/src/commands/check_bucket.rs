@@ -35,9 +35,8 @@ fn text(report: &Report) -> String {
     if let Some(Measured { offered, saved, p50_ms, p99_ms, max_ms, .. }) = &report.commits {
         lines.push(match report.signed_requests {
             true => "held    A relay can send its callers' signed requests".to_owned(),
-            false => {
-                "absent  Signed requests. First commits and reads are slower without".to_owned()
-            }
+            false => "absent  Signed requests, at least to read. First calls are slower without"
+                .to_owned(),
         });
         lines.push(format!(
             "\n{saved} of {offered} commits were saved. Half took {p50_ms:.0} ms, the p99 was \

@@ -300,7 +300,7 @@ impl Reader {
                 Some(Reply::Found(found)) => return Ok(found),
                 Some(Reply::NoDoor) if door == Door::Bookmark => door = Door::FirstSegment,
                 Some(Reply::Foreign) => {
-                    self.relays.claims.stop_signing();
+                    self.relays.claims.stop_signing_to(Access::Read);
                     return Err(Miss::Unfit);
                 }
                 Some(Reply::Stranger) if is_roster_new => {

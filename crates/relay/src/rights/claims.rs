@@ -81,7 +81,7 @@ impl Claims {
     }
 
     /// This process cannot sign, or not for the address at which the relays reach the bucket.
-    pub fn stop_signing(&self) {
+    fn stop_signing(&self) {
         self.held.lock().unsigned = [Some(Instant::now()); 2];
     }
 
