@@ -69,7 +69,6 @@ struct Known {
     /// Until when each is left alone, because it seems to serve the original of this lake.
     shunned: BTreeMap<Member, Instant>,
     career: Career,
-    has_left: bool,
 }
 
 impl Known {
@@ -113,9 +112,6 @@ impl Relays {
         known.read_at.map(|_| !known.roster.nonces.is_empty() && known.usable().next().is_some())
     }
 
-    pub(super) fn note_leaving(&self) {
-        self.known.lock().has_left = std::env::var("XA").is_ok();
-    }
     pub(super) fn nonces(&self) -> Vec<Nonce> {
         self.known.lock().roster.nonces.clone()
     }
@@ -173,11 +169,7 @@ impl Relays {
         }
         self.refresh_in_background();
         let known = self.known.lock();
-        let owner = known
-            .usable()
-            .chain(&self.me)
-            .filter(|it| !(known.has_left && Some(*it) == self.me.as_ref()))
-            .max_by_key(|member| member.score(log))?;
+        let owner = known.usable().chain(&self.me).max_by_key(|member| member.score(log))?;
         (Some(owner) != self.me.as_ref()).then(|| owner.clone())
     }
 

@@ -189,12 +189,6 @@ impl Relay {
     /// Opens those logs before it joins, while their commits still go to others. Says whether any is busy.
     pub(super) async fn prepare_to_join(&self) -> bool {
         self.reads.open_soon(LogId::Lake);
-        if std::env::var("XB").is_ok() && self.relays.has_peer() {
-            let _ = timeout(Duration::from_secs(10), self.reads.open(LogId::Lake)).await;
-            self.relays.read_roster().await.ok();
-            self.open_logs_of_peers(&Call::Busiest, PEERS_WAITED_FOR).await;
-            return true;
-        }
         self.open_logs_of_peers(&Call::Busiest, PEERS_WAITED_FOR).await
     }
 

@@ -258,7 +258,6 @@ impl Relay {
     /// Takes itself off the roster. Stop [`Self::run`] first.
     pub async fn leave(&self) -> Result<()> {
         self.membership.is_listed.store(false, Relaxed);
-        self.relays.note_leaving();
         self.relays.changed.notify_waiters();
         let mut roster = self.relays.read_roster().await?;
         roster.relays.retain(|member| *member != self.me);

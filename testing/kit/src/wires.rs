@@ -12,7 +12,7 @@ use ledgerline_relay::{Health, Member, Network, News, Relay, Unreachable};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::link::Link;
 
@@ -32,8 +32,6 @@ pub struct Wires {
     /// The addresses at which a call fails at once.
     closed: Mutex<BTreeSet<String>>,
     has_closed: Notify,
-    /// Those at which only a new call does.
-    draining: Mutex<BTreeSet<String>>,
     links: Mutex<BTreeMap<String, Arc<Link>>>,
     extra_delay: Mutex<Duration>,
     /// The same for one relay.
@@ -110,23 +108,6 @@ impl Wires {
         self.kill(address);
     }
 
-    /// As [`Self::stop`], but as a real relay does it: it goes on with its work for a while.
-    pub async fn drain(&self, address: &str) {
-        self.hosts.lock()[address].heartbeat.abort();
-        let relay = self.relay(address);
-        relay.leave().await.unwrap();
-        self.draining.lock().insert(address.to_owned());
-        // Each call under way holds the relay too.
-        let calls = async {
-            while Arc::strong_count(&relay) > 2 {
-                sleep(Duration::from_millis(10)).await;
-            }
-        };
-        let _ = timeout(Duration::from_secs(10), calls).await;
-        let _ = timeout(Duration::from_secs(5), relay.writer().close()).await;
-        self.kill(address);
-    }
-
     /// Carries a call of so many bytes, and its reply, over the relay's link.
     async fn exchange(
         &self,
@@ -145,10 +126,6 @@ impl Wires {
 
     /// None if the relay has been killed.
     async fn carry<T>(&self, address: &str, serve: impl AsyncFnOnce(Arc<Relay>) -> T) -> Option<T> {
-        if self.draining.lock().contains(address) {
-            sleep(Duration::from_millis(1)).await;
-            return None;
-        }
         let refused = async {
             while !self.closed.lock().contains(address) {
                 self.has_closed.notified().await;

@@ -60,7 +60,7 @@ pub(super) struct Turn {
 
 impl Default for Window {
     fn default() -> Self {
-        let count = if std::env::var("XC").is_ok() { 1024 } else { *TURNS.start() };
+        let count = *TURNS.start();
         let state = Mutex::new(State { count, ..State::default() });
         Self { free: Arc::new(Semaphore::new(count)), state }
     }
