@@ -96,7 +96,7 @@ impl Definition {
             }
             None => return Ok(()),
         };
-        Err(Error::Unsupported(format!("partitions cannot be overwritten dynamically: {why}")))
+        Err(Error::InvalidInput(format!("partitions cannot be overwritten dynamically: {why}")))
     }
 
     /// The property with a [rule](RULE) of its source that stands against this change.
