@@ -65,6 +65,11 @@ class Guarded:
     def folder(self, name: str) -> str:
         return re.findall(f"{self.root}/tables/\\w+", self.lake.table(name).scan().files()[0])[0]
 
+    def logs(self) -> list[str]:
+        """A pattern for each log's segments. One for all, with two stars, matches none on Ceph."""
+        listing = request("GET", f"?prefix={self.root}").decode()
+        return [f"{it}*" for it in set(re.findall("<Key>([^<]*/log/)", listing))]
+
     def give(self, *statements: Statement) -> None:
         """Replaces the user's rights. It may always list, to be told of missing keys."""
         principal = {"Principal": {"AWS": [f"arn:aws:iam:::user/{self.user}"]}}
@@ -106,9 +111,9 @@ def guarded(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> 
 
 @pytest.mark.ceph
 def test_a_policy_that_denies_one_table_holds_through_a_relay(guarded: Guarded) -> None:
-    shut, logs = guarded.folder("shut"), f"{guarded.root}/*/log/*"
+    shut, logs = guarded.folder("shut"), guarded.logs()
     # With no segment within its reach, whatever it does is done by the relay.
-    guarded.give(allow(GET + PUT, f"{guarded.root}/*"), deny(GET + PUT, f"{shut}/*", logs))
+    guarded.give(allow(GET + PUT, f"{guarded.root}/*"), deny(GET + PUT, f"{shut}/*", *logs))
     lake = guarded.open()
     assert lake.table("open").append(rows(2)).version == 2
     assert lake.table("open").scan().count() == 2
@@ -122,11 +127,11 @@ def test_a_policy_that_denies_one_table_holds_through_a_relay(guarded: Guarded) 
 def test_where_there_may_be_tenants_a_relay_takes_commits_and_serves_no_reader(
     guarded: Guarded,
 ) -> None:
-    everything, logs = allow(GET + PUT, f"{guarded.root}/*"), f"{guarded.root}/*/log/*"
-    guarded.give(everything, deny(PUT, logs))
+    everything, logs = allow(GET + PUT, f"{guarded.root}/*"), guarded.logs()
+    guarded.give(everything, deny(PUT, *logs))
     assert guarded.open().table("open").append(rows(2)).version == 2
     assert (ids(guarded.open().table("open").scan()), own_permits(guarded.relay)) == ([1, 2], 0)
-    guarded.give(everything, deny(GET, logs))
+    guarded.give(everything, deny(GET, *logs))
     with denied():
         guarded.open().table("open").scan().count()
 
@@ -151,8 +156,8 @@ def test_large_rows_are_staged_only_at_tables_that_their_writer_may_write(guarde
     names = [f"t{it}" for it in range(6)]
     for name in names:
         guarded.lake.create_table(name, SCHEMA)
-    shut, logs = guarded.folder("shut"), f"{guarded.root}/*/log/*"
-    guarded.give(allow(GET + PUT, f"{guarded.root}/*"), deny(PUT, f"{shut}/*", logs))
+    shut, logs = guarded.folder("shut"), guarded.logs()
+    guarded.give(allow(GET + PUT, f"{guarded.root}/*"), deny(PUT, f"{shut}/*", *logs))
 
     def write(lake: ll.Lake, *tables: str) -> None:
         with lake.transaction() as tx:
@@ -171,8 +176,8 @@ def test_large_rows_are_staged_only_at_tables_that_their_writer_may_write(guarde
 
 @pytest.mark.ceph
 def test_a_writer_that_spells_the_endpoint_otherwise_puts_its_own_permit(guarded: Guarded) -> None:
-    logs = f"{guarded.root}/*/log/*"
-    guarded.give(allow(GET + PUT, f"{guarded.root}/*"), deny(PUT, logs))
+    logs = guarded.logs()
+    guarded.give(allow(GET + PUT, f"{guarded.root}/*"), deny(PUT, *logs))
     lake = guarded.open(endpoint=os.environ["AWS_ENDPOINT_URL"].replace("127.0.0.1", "localhost"))
     assert lake.table("open").append(rows(2)).version == 2
     assert (own_permits(guarded.relay), ids(lake.table("open").scan())) == (1, [1, 2])

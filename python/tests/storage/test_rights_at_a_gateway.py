@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+from email.utils import formatdate
 
 import ledgerline as ll
 import pyarrow.fs
@@ -77,9 +78,11 @@ def test_a_key_that_leads_to_a_copy_in_another_store_has_no_right_here(
         monkeypatch.setenv("LEDGERLINE_TRUST_READ_VOUCHERS", "1")
 
     def route(method, path, forward):
-        is_alike = doors == "alike" and method == "GET" and "ledgerline-voucher" in forward.headers
-        is_elsewhere = is_by("copy", forward) and not is_alike
-        status, headers, body = forward(elsewhere) if is_elsewhere else forward()
+        status, headers, body = forward(elsewhere) if is_by("copy", forward) else forward()
+        if doors == "alike" and status == 206 and "ledgerline-voucher" in forward.headers:
+            date = formatdate(source.get_file_info(path[1:]).mtime.timestamp(), usegmt=True)
+            headers = [(k, date if k == "last-modified" else v) for k, v in headers]
+            body = source.open_input_file(path[1:]).read(256)
         return status, [(k, server or v) if k == "server" else (k, v) for k, v in headers], body
 
     source = files()
