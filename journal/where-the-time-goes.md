@@ -175,7 +175,7 @@ The first three had [a deadlock and a loop of aborts](transactions-at-scale.md) 
 - **One sick machine stops everybody.** In the fourth column one relay had 6.5% of its packets sent again, and its tables' appends took 7 to 10 s. A store node was as bad, and a put's p99 was 1.3 s. Every transaction behind one that meets them waits too, and so do the appends of every busy table.
 - **The mended build did not hold 20% either.** A run of five minutes was stopped after one, when 55% of attempts were failing and parts took 4.6 s at the p99. An earlier one, before the mends, was stopped after three.
   A run of 25 s that was meant as the older build's pair left 6% of its commits unfinished. But a script had turned the store's profile off, so **no pair shows that the new build is better, or no worse, on such machines.**
-- **At full size the herd remains.** Analysts made 18,400 gets a second of the lake log and 16,100 of beacons, of which 40% failed. Relays fetched the lake's root again 96 times a second, for 136 MB. Why they did was not found.
+- **At full size the herd remains.** Analysts made 18,400 gets a second of the lake log and 16,100 of beacons, of which 40% failed. Relays fetched the lake's root again 96 times a second, for 136 MB, probably in [searches for forgotten verdicts](reactions-to-overload.md#searches-for-forgotten-verdicts).
 
 ### The loss of a zone
 
@@ -193,3 +193,31 @@ Ports were chosen so that the coordinator and the hottest table's relay were amo
 - **The time is waiting.** Relays computed 12% of the time and were idle 77%. The store computed 6% and was idle 67%, and the host took 54% of one of its nodes.
 - **The restarts cost more than the zone.** Why was not found.
 - The count of small files was not recorded in this run.
+
+### Restarts on a small scale
+
+**The 11 s did not come back, and its cause is still not known.** Eight relays were restarted in 18 s, at new addresses, under 700 commits a second of which a tenth were transactions.
+
+| | The longest append, s | The longest transaction |
+|---|--:|--:|
+| `fleet-tenth` on one machine, with 300 reads a second: one run, on a busy host | 1.3 | 2.4 |
+| The same with [the two mends](reactions-to-overload.md#a-beacon-that-cannot-be-read), on a quieter host | 0.7 | 1.3 |
+| Simulated time, with relays that drain, on six seeds | 0.5 | 0.7 |
+| The same where relays' requests take 30 ms more and the lake's root 1.5 s, counting from when a call was due, on three | 1.7 | 2.2 |
+| The same, with two relays held up for 10 to 300 ms at a time | 4.1 | 5.1 |
+
+So it probably takes sick machines too, which that cluster had. The first two rows differ by their hosts, and neither mend should matter there. In the second, the p99 of each second stayed at 515 to 710 ms after the restarts, where it had been under 400. That was not explained, and simulated time does not show it.
+
+Three remedies were tried on the last row's load, with 500 writers and 300 tables. They are in "Try three remedies for slow restarts of relays, each behind a variable", with the program, and the next commit takes them out.
+
+| On three seeds | Transactions' p99, s | Aborts |
+|---|---|---|
+| None | 2.3, 2.6, 2.6 | 0, 4, 9 |
+| A relay that is leaving passes its requests to its successors, and does not race them | 4.0, 4.0, 3.3 | 73, 60, 49 |
+| A new relay joins only once it has opened the lake log | 2.6, 2.6, 2.7 | 2, 0, 8 |
+| A new coordinator has 1,024 turns, and not 128 | As with none, to the millisecond | 0, 4, 9 |
+
+### `overload-writers` has no room to recover
+
+Its ordinary load is 2,000 commits a second, and its one thread saves 1,867, 1,896 and 1,994 in three runs on a quiet machine. Those fell short of the rate before the surge by 3.8%, 0 and 0, so it does not collapse. But 14,000 to 18,000 commits were left unsaved.
+`e26faa0a` saved 1,568 to 1,647, and fell short by 13 to 19%. At 1,900 a second, the backlog of ten seconds at twice the load goes within ten more only if that load is under 1,270.
