@@ -33,7 +33,7 @@ export PROPTEST_RNG_SEED := $(TEST_SEED)
 
 .PHONY: build wheel check-wheel demo bench bench-peers bench-calls bench-queries bench-lineitem bench-spark bench-adopt bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines develop format clean
 .PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
-.PHONY: check-faces check-rows check-shards check-trim check-corvid check-newcomers check-crowds check-meddling check-edges check-gateway check-races check-losses check-subscribers check-openings check-vouchers check-backups check-veterans
+.PHONY: check-faces check-rows check-shards check-trim check-corvid check-newcomers check-crowds check-meddling check-edges check-gateway check-races check-losses check-subscribers check-openings check-vouchers check-passing check-backups check-veterans
 .PHONY: test-simulated test-real jvm test-jvm small-core compile packages test-units test-docs test-buckets
 
 ## An optimised build in .venv: the Python package and the `ledgerline` command.
@@ -269,6 +269,10 @@ check-vouchers: build
 	.venv/bin/python -m testing.checks lake --nodes 3 --profile s3 --vouchers --staging --relays 3 --rows 2000 --multi-table 0.3 \
 		--transactors 40 --overtakers 1 --publishers 1 --cold 2 --couriers 1 --via auto:10,inbox:1,direct:1 --freeze 10 --calm 5 --seconds 180 \
 		--faults kill_relay,freeze_relay,cut_off_relay,stop_server,kill_client,freeze_client,kill_all_but_the_store,lost_replies,late_puts,kill_node $(ARGS)
+
+check-passing: build
+	.venv/bin/python -m testing.checks lake --nodes 3 --vouchers --passing --relays 3 --publishers 2 --followers 1 --maintainers 1 --retention 90 --freeze 10 --seconds 150 \
+		--faults kill_relay,freeze_relay,cut_off_relay,stop_server,freeze_client,lost_replies,late_puts,kill_node $(ARGS)
 
 check-backups: build
 	.venv/bin/python -m testing.checks lake --nodes 3 --copiers 2 --undroppers 8 --movers 1 --freeze 10 --seconds 150 \

@@ -31,6 +31,7 @@ def add_commands(command):
     whole.add_argument("--relays", type=int, default=2)
     whole.add_argument("--vouchers", action="store_true", help="prove rights to them by vouchers")
     whole.add_argument("--staging", action="store_true", help="demand rows that are staged at them")
+    whole.add_argument("--passing", action="store_true", help="demand reads that they pass on")
     whole.add_argument("--maintainers", type=int, default=0)
     whole.add_argument("--stragglers", type=int, default=0, help="readers' processes on slow links")
     whole.add_argument("--leap", type=float, help="after so many seconds, 9.5 minutes pass at once")
@@ -105,7 +106,8 @@ def _server(options, cluster, name, verb, skewable=False):
     env = tables.Place(options.lake, cluster.endpoints(name), keys, vouches=vouches).variables()
     env["LEDGERLINE_ICEBERG_TOKEN"] = keys["secret_access_key"]
     env["LEDGERLINE_ICEBERG_READ_TOKEN"] = keys["read_only_secret_access_key"]
-    if verb == "relay" and not skewable:  # so half of them send their readers on to the others
+    # Half of them send their readers on to the others, and with --passing all do.
+    if verb == "relay" and (options.passing or not skewable):
         env["LEDGERLINE_TABLE_READ_RATE"] = "1"
     command = [options.binary, "--lake", options.lake, verb, "--listen", address]
     command += ["--advertise", url] if verb == "relay" else []

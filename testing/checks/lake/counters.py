@@ -1,4 +1,4 @@
-"""The relays' own counts, which show whether a run has used vouchers and staged rows."""
+"""The relays' own counts, which show whether a run has used vouchers, staging and passing on."""
 
 import http.client
 import re
@@ -13,7 +13,8 @@ from typing import Any
 from ..record import Recorder
 from ..rig.process import Process
 
-NAMES = "grants", "own_permits", "staged_parts"
+NAMES = "grants", "own_permits", "staged_parts", "passed_heads", "passed_commits"
+AIMS = "vouchers", "staging", "passing"
 COUNT = re.compile(rf"(?m)^ledgerline_relay_({'|'.join(NAMES)})_total (\d+)")
 
 
@@ -36,7 +37,7 @@ def noting(
 
     def event() -> dict[str, Any]:
         total = {name: sum(its[name] for its in counts) for name in NAMES}
-        return {"counts": total, "vouchers": options.vouchers, "staging": options.staging}
+        return {"counts": total} | {aim: getattr(options, aim) for aim in AIMS}
 
     over, counts = threading.Event(), [Counter[str]() for _ in relays]
     watchers = [
@@ -60,8 +61,8 @@ def _proofs(event: dict[str, Any]) -> tuple[int, int]:
 
 def figures(event: dict[str, Any]) -> dict[str, int]:
     vouchers, permits = _proofs(event)
-    staged = event["counts"]["staged_parts"]
-    return {"proofs by voucher": vouchers, "proofs by own permit": permits, "staged parts": staged}
+    others = {name.replace("_", " "): event["counts"][name] for name in NAMES[2:]}
+    return {"proofs by voucher": vouchers, "proofs by own permit": permits} | others
 
 
 def doubts(event: dict[str, Any]) -> Iterator[str]:
@@ -71,3 +72,7 @@ def doubts(event: dict[str, Any]) -> Iterator[str]:
         yield f"{vouchers} rights were proved by vouchers, and {permits} by writers' own permits"
     if event["staging"] and not event["counts"]["staged_parts"]:
         yield "no transaction's rows were staged at a relay"
+    if event["passing"] and not event["counts"]["passed_heads"]:
+        yield "no relay passed a head on to a reader"
+    if event["passing"] and not event["counts"]["passed_commits"]:
+        yield "no relay passed commits on to a subscriber"

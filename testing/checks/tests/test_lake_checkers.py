@@ -604,14 +604,22 @@ def test_a_run_that_missed_its_aim_does_not_pass():
 
 
 @pytest.mark.parametrize(
-    ("grants", "own_permits", "staged_parts", "code"), [(9, 1, 1, 0), (9, 5, 1, 2), (9, 1, 0, 2)]
+    ("changed", "code"),
+    [
+        ({}, 0),
+        ({"own_permits": 5}, 2),
+        ({"staged_parts": 0}, 2),
+        ({"passed_heads": 0}, 2),
+        ({"passed_commits": 0}, 2),
+    ],
 )
-def test_a_run_must_use_the_vouchers_and_the_staging_that_it_is_for(
-    grants: int, own_permits: int, staged_parts: int, code: int
+def test_a_run_must_use_the_vouchers_staging_and_passing_that_it_is_for(
+    changed: dict[str, int], code: int
 ) -> None:
     record = Record()
-    counts = {"grants": grants, "own_permits": own_permits, "staged_parts": staged_parts}
-    record.note("relays counted", 800, counts=counts, vouchers=True, staging=True)
+    counts = {"grants": 9, "own_permits": 1, "staged_parts": 1}
+    counts |= {"passed_heads": 1, "passed_commits": 1} | changed
+    record.note("relays counted", 800, counts=counts, vouchers=True, staging=True, passing=True)
     assert verify(record.events).show() == code
 
 

@@ -26,6 +26,7 @@ RACE_FAULTS = "kill_relay,freeze_relay,cut_off_relay,lost_replies,late_puts"
 OPENINGS = "--profile s3 --overtakers 1 --transactors 20 --freeze 5"
 VOUCHERS = "--vouchers --staging --relays 3 --rows 5000 --multi-table 0.5"
 VOUCHERS += " --profile s3 --transactors 20 --freeze 5"
+PASSING = "--vouchers --passing --relays 3 --publishers 1 --followers 1 --freeze 5"
 ROWS = "--engines 1 --row-changers 3 --changers 1 --maintainers 1 --freeze 5"
 ROW_FAULTS = "kill_server,freeze_server,lost_answers,calls_twice"
 SHARDS = "--sharers 1 --changers 1 --maintainers 2 --retention 600 --freeze 5"
@@ -42,6 +43,7 @@ RUNS = {
     "subscribers": f"{QUICK} {SMALL} --publishers 1 --freeze 5 --faults {RACE_FAULTS}",
     "openings": f"{QUICK} {SMALL} {OPENINGS} --faults {RACE_FAULTS}",
     "vouchers": f"{QUICK} {SMALL} {VOUCHERS} --faults {RACE_FAULTS}",
+    "passing": f"{QUICK} {SMALL} {PASSING} --faults {RACE_FAULTS}",
     "backups": f"{QUICK} {SMALL} --copiers 1 --undroppers 2 --faults {NEWCOMER_FAULTS}",
     "veterans": f"{QUICK} {SMALL} --veterans 2 --twins 3 --freeze 5 --faults {RACE_FAULTS}",
     "replacers": f"{QUICK} {SMALL} --replacers 2 --faults {RACE_FAULTS}",

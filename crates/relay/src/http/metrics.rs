@@ -11,6 +11,7 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::reads::Reads;
 use crate::rights::Rights;
 use crate::staging::Staged;
 use crate::{Relay, Router};
@@ -44,13 +45,14 @@ impl Metrics {
             relay.router().clone(),
             relay.rights.clone(),
             relay.staged.clone(),
+            relay.reads.clone(),
         )));
         (metrics, registry)
     }
 }
 
 #[derive(Debug)]
-struct Committers(Writer, Arc<Router>, Arc<Rights>, Staged);
+struct Committers(Writer, Arc<Router>, Arc<Rights>, Staged, Arc<Reads>);
 
 impl Collector for Committers {
     fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
@@ -71,7 +73,14 @@ impl Collector for Committers {
         ] {
             encode_metric(&mut encoder, name, help, ConstCounter::new(count.load(Relaxed)))?;
         }
-        let help = "Parts of transactions whose rows were staged here";
-        encode_metric(&mut encoder, "staged_parts", help, ConstCounter::new(self.3.filled_parts()))
+        let ([heads, commits], staged) = (self.4.passed_on(), self.3.filled_parts());
+        for (name, help, count) in [
+            ("staged_parts", "Parts of transactions whose rows were staged here", staged),
+            ("passed_heads", "Heads passed on from their tables' relays", heads),
+            ("passed_commits", "Replies to subscribers passed on from those relays", commits),
+        ] {
+            encode_metric(&mut encoder, name, help, ConstCounter::new(count))?;
+        }
+        Ok(())
     }
 }

@@ -117,6 +117,11 @@ impl Passing {
 }
 
 impl Reads {
+    /// As [`Relay::passed_on`].
+    pub fn passed_on(&self) -> [u64; 2] {
+        self.passing.counts.each_ref().map(|count| count.load(Relaxed))
+    }
+
     /// As [`Self::report`], unless the table's relay gives none.
     pub(super) async fn pass_report(
         self: &Arc<Self>,
@@ -169,6 +174,6 @@ impl Reads {
 impl Relay {
     /// How many heads of other relays' tables it has passed on, and how many replies with commits.
     pub fn passed_on(&self) -> [u64; 2] {
-        self.reads.passing.counts.each_ref().map(|count| count.load(Relaxed))
+        self.reads.passed_on()
     }
 }
