@@ -161,3 +161,35 @@ impl Drop for Sending<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_format::{ClientId, RequestId, Time};
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    const PATIENCE: Duration = Duration::from_secs(1);
+
+    /// Two attempts may each wait for the other, so to wait is no excuse for ever.
+    #[tokio::test(start_paused = true)]
+    async fn an_attempt_that_only_waits_is_stuck_after_twice_its_patience() {
+        let request = RequestId { stamp: Time(0), client: ClientId(1), sequence: 0 };
+        let (turns, txn, began) = (Turns::default(), TxnId { request, attempt: 0 }, Instant::now());
+        let sending = turns.send(txn, [TableId(1)].into(), PATIENCE);
+        let keep_going = async {
+            loop {
+                sending.calls();
+                sleep(PATIENCE / 4).await;
+                sending.waits();
+                sleep(PATIENCE * 5 / 4).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            waited = timeout(PATIENCE * 60, turns.outwait(txn)) => waited.unwrap(),
+            never = keep_going => never,
+        }
+        assert_eq!(began.elapsed(), PATIENCE * 2);
+    }
+}

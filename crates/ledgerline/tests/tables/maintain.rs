@@ -295,6 +295,25 @@ async fn a_relay_that_starts_in_a_large_lake_asks_only_for_the_tables_that_were_
     assert_eq!(others.load(Relaxed), 0);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_maintainers_handle_reads_the_bucket_where_an_overloaded_relay_turns_others_away() {
+    let (kit, options) = large_lake(0, 0).await;
+    kit.start_relay("relay").await;
+    let [own, other] = [(); 2].map(|()| Lake::new(kit.bucket(), kit.env(), options.clone()));
+    Maintainer::new(&own).run(sleep(MINUTE)).await.unwrap();
+    other.create_table("t", &schema(), &TableOptions::default()).await.unwrap();
+    let tables = [own.table("t").await.unwrap(), other.table("t").await.unwrap()];
+    // Whoever has lately read a log itself is never turned away.
+    sleep(MINUTE).await;
+    *kit.wires.queue.lock() = MINUTE / 60;
+    let stall = |_, key: &str| key.starts_with("tables/").then_some(Fault::Stall(MINUTE));
+    kit.wires.bucket("relay").script(stall);
+    let (served, refused) =
+        tokio::join!(tables[0].view(Target::Latest), tables[1].view(Target::Latest));
+    assert!(matches!(refused, Err(Error::Unavailable(_))));
+    assert_eq!(served.unwrap().log_view().mark.version, 0);
+}
+
 /// The tables take 83 at most, as the test of a large idle lake shows.
 #[tokio::test(start_paused = true)]
 async fn two_relays_and_a_maintainer_add_under_seventeen_requests_a_second_to_an_idle_lake() {

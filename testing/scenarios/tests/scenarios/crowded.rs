@@ -14,7 +14,7 @@ use ledgerline_log::{Lookup, Target};
 use ledgerline_relay::{Member, Via};
 use tokio::time::{Instant, sleep};
 
-use crate::thin::version;
+use crate::thin::{quiet_lake, version};
 use crate::{at_most, meets_its_limit_on};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -206,6 +206,25 @@ async fn a_relay_passes_nothing_on_to_a_reader_whose_right_has_ended() {
     };
     futures::join!(hot.read(&other, SECOND * 3), refused);
     assert!(passed() > before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_with_no_room_turns_a_reader_away_but_upkeep_reads_the_bucket_at_once() {
+    let (world, table) = quiet_lake(1, true).await;
+    let (reader, upkeep) = (world.newcomer(), world.newcomer());
+    upkeep.logs.read_for_upkeep();
+    futures::join!(version(&reader), version(&upkeep));
+    assert!(upkeep.logs.log(table).cached().is_none(), "it passed over a relay that had room");
+    *world.wires.queue.lock() = SECOND;
+    let stall = |_, key: &str| key.starts_with("tables/").then_some(Fault::Stall(SECOND * 20));
+    ["a", "b"].iter().for_each(|it| world.wires.bucket(it).script(stall));
+    let read = async |me: &Process| Ok(me.logs.view(table, Target::Latest).await?.mark.version);
+    let (refused, served) = futures::join!(read(&reader), read(&upkeep));
+    assert!(matches!(refused, Err(Error::Unavailable(_))), "{refused:?}");
+    assert_eq!(served, Ok(3));
+    let calls = world.wires.reads.load(Relaxed);
+    assert_eq!(read(&upkeep).await, Ok(3));
+    assert_eq!(world.wires.reads.load(Relaxed), calls);
 }
 
 /// A lake whose root is long, and three relays that have it open.

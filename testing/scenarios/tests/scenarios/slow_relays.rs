@@ -33,7 +33,7 @@ fn hold_up(world: &World, address: &str) {
     });
 }
 
-async fn aborts(world: &World) -> u64 {
+pub async fn aborts(world: &World) -> u64 {
     let (lake, mut aborts) = (world.process(Via::Direct).logs.lake(), 0);
     let is_abort =
         |it: &&Record| matches!(it, Record::Verdict(it, _) if it.ruling == Ruling::Abort);

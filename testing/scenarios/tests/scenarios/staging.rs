@@ -1,16 +1,20 @@
 //! A transaction's rows go straight to its tables' relays.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use ledgerline_bucket::Hedging;
 use ledgerline_bucket::testing::Profile;
-use ledgerline_format::{DataFile, TableId};
-use ledgerline_kit::{Process, World, edit};
-use ledgerline_relay::Via;
+use ledgerline_format::{DataFile, LogId, TableId};
+use ledgerline_kit::{Process, Wires, World, edit};
+use ledgerline_relay::{Member, Network, Unreachable, Via, roster};
 use tokio::time::{Instant, sleep};
+
+use crate::slow_relays::aborts;
 
 const RELAYS: [&str; 4] = ["a", "b", "c", "d"];
 const BYTES: usize = 32 << 10;
@@ -97,5 +101,38 @@ fn rows_that_are_lost_with_a_relay_are_sent_again_and_saved_once() {
         assert_saved(&world, &tables, &files.concat()).await;
         let longest = waits.into_iter().max().unwrap();
         crate::at_most(3000, longest.as_millis() as u64, "ms for one transaction")
+    });
+}
+
+/// A way to every relay but one.
+#[derive(Debug)]
+struct AllBut(Member, Arc<Wires>);
+
+#[async_trait]
+impl Network for AllBut {
+    async fn call(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
+        if *relay == self.0 {
+            return Err(Unreachable { reason: "no route".to_owned(), may_have_arrived: false });
+        }
+        self.1.call(relay, call).await
+    }
+}
+
+/// The coordinator still sends the parts to that relay, which would find none of their rows.
+#[test]
+fn a_writer_that_has_given_up_a_tables_relay_stages_no_rows_at_the_next() {
+    crate::meets_its_limit_on(0..8, async |seed| {
+        let (world, tables) = lake(seed).await;
+        let relays = roster(world.newcomer().logs.objects()).await.unwrap();
+        let owner = |log: LogId| relays.iter().max_by_key(|it| it.score(log)).unwrap();
+        let mut owners = tables.iter().map(|table| owner((*table).into()));
+        let lost = owners.find(|it| *it != owner(LogId::Lake)).unwrap();
+        let network = Arc::new(AllBut(lost.clone(), world.wires.clone()));
+        let me = world.process_with(Via::Auto, Some(network), |now| now);
+        let ends = join_all((0..24).map(|number| transact(&me, &tables, number))).await;
+        sleep(Duration::from_secs(2)).await;
+        let files = Vec::from_iter(ends.into_iter().flat_map(|it| it.0));
+        assert_saved(&world, &tables, &files).await;
+        crate::at_most(0, aborts(&world).await, "attempts were aborted")
     });
 }

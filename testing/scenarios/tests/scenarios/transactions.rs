@@ -7,7 +7,8 @@ use futures::future::join_all;
 use ledgerline_bucket::Hedging;
 use ledgerline_bucket::testing::Profile;
 use ledgerline_format::{
-    Action, Ending, Error, Features, Mark, Record, Ruling, TableId, Time, Transaction,
+    Action, Answer, Ending, Error, Features, Mark, Part, Record, Request, Ruling, TableId, Time,
+    Transaction,
 };
 use ledgerline_kit::{Process, World, definition, edit, on_each_seed, simulate};
 use ledgerline_relay::{Relay, Via};
@@ -198,6 +199,43 @@ fn one_that_comes_again_lets_none_overtake_those_that_wait_for_their_packs() {
     for (seed, aborts) in on_each_seed(1..5, |it| simulate(run(it))) {
         assert_eq!(aborts, 0, "seed {seed}");
     }
+}
+
+/// A coordinator saves one part of a transaction, and dies. Its successor is first sent another, which
+/// comes behind that part and so waits for its verdict. Only the second that it is sent has an open part.
+#[test]
+fn one_that_a_dead_coordinator_began_does_not_wait_for_another_that_waits_for_it() {
+    crate::meets_its_limit_on(1..9, async |seed| {
+        let mut world = World::new(Profile::S3, seed);
+        world.options.opens_among = 2;
+        let (me, tables, [relay, _]) = warm(&world, 3).await;
+        let (shared, quiet, busy) = (tables[0], tables[1], tables[2]);
+        let stream = me.clone();
+        tokio::spawn(crate::load::at_rate(120.0, MS * 10_000, move |_| {
+            let me = stream.clone();
+            async move { drop(me.append(&[busy]).await.unwrap()) }
+        }));
+        sleep(MS * 3000).await;
+        let begun = by_hand(&me, edits(&me, &[shared, busy]).await);
+        let other = by_hand(&me, edits(&me, &[shared, quiet]).await);
+        let part = Part { tables: [shared, busy].into(), ..Part::default() };
+        let write = Request::Write(begun.write(begun.writes[0].1.clone(), None, Some(part)));
+        assert!(matches!(me.writer.ask(shared.into(), write).await, Ok(Answer::Placed(_))));
+
+        let version = async |txn, delay| {
+            sleep(delay).await;
+            match relay.writer().take_turn_to_coordinate(txn).await.await {
+                Ok(Some(Ending::Saved(marks))) => marks[0].version,
+                other => panic!("{other:?}"),
+            }
+        };
+        let began = Instant::now();
+        let (later, earlier) = futures::join!(version(other, MS), version(begun, MS * 20));
+        crate::at_most(1000, began.elapsed().as_millis() as u64, "ms")?;
+        crate::at_most(0, aborts(&lake_records(&me).await) as u64, "attempts were aborted")?;
+        assert_eq!((earlier, later), (2, 3));
+        Ok(())
+    });
 }
 
 #[test]
