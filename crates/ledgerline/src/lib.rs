@@ -63,6 +63,7 @@ mod split;
 mod sql_views;
 mod stage;
 mod statement;
+mod stored_rows;
 mod subscribe;
 mod table;
 mod transaction;

@@ -27,7 +27,12 @@ impl Table {
             let check = |file| self.verify_file(file).boxed();
             let verified = cleanup::verify(self.lake.logs(), self.id.into(), &check).await?;
             cleanup::verify_known(self.lake.logs(), self.id).await?;
-            match async { self.view(Target::Latest).await?.verify_index().await }.await {
+            let latest = async {
+                let view = self.view(Target::Latest).await?;
+                view.verify_dead_rows().await?;
+                view.verify_index().await
+            };
+            match latest.await {
                 Ok(index_runs_lost) => Ok(Verified { index_runs_lost, ..verified }),
                 // It has been dropped, or cleanup has overtaken the check.
                 Err(Error::NotFound(_) | Error::Expired(_)) => Ok(verified),

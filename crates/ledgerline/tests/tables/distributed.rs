@@ -157,6 +157,73 @@ async fn a_row_that_has_gone_is_refused_at_each_step_of_its_going() {
     }
 }
 
+/// An edit that gives another key beside its old row's id.
+fn misnamed(edit: &RecordBatch, key: i64) -> RecordBatch {
+    let mut columns = edit.columns().to_vec();
+    let (fields, mut old, _) = StructArray::from(columns.pop().unwrap().to_data()).into_parts();
+    old[0] = Arc::new(Int64Array::from(vec![key]));
+    columns.push(Arc::new(StructArray::new(fields, old, None)));
+    RecordBatch::try_new(edit.schema(), columns).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_that_is_named_with_another_key_is_refused() {
+    for (is_compacted, is_indexed) in itertools::iproduct!([false, true], [false, true]) {
+        let world = World::new(1);
+        let made = world.uploading_table("t", &[&[(1, 10), (2, 20)], &[(3, 30), (4, 40)]]).await;
+        let options = Options { index_sizes: ledgerline_keys::Sizes::TINY, ..Options::default() };
+        let table = Lake::new(world.bucket.clone(), world.env.clone(), options);
+        let table = table.table_by_id(made.id(), made.name());
+        if is_compacted {
+            compact(&table).await.unwrap();
+        }
+        if is_indexed {
+            assert_eq!(table.index_keys().await, Ok(4));
+        }
+        let before = table.view(Target::Latest).await.unwrap();
+        let (superseded, first) = (edit(&before, 4, None).await, edit(&before, 1, None).await);
+        table.upsert(rows(&[(4, 41)])).await.unwrap();
+        let view = table.view(Target::Latest).await.unwrap();
+        for (operation, batches) in [
+            (Operation::Update, vec![misnamed(&edit(&view, 1, Some((3, 31))).await, 3)]),
+            (Operation::Delete, vec![misnamed(&superseded, 9)]),
+            (Operation::Delete, vec![first.clone(), misnamed(&first, 2)]),
+            (
+                Operation::Delete,
+                vec![misnamed(&first, 2), misnamed(&edit(&view, 2, None).await, 1)],
+            ),
+        ] {
+            let refused = run(&world, &view, plan(operation), &batches).await;
+            assert_eq!(latest(&table).await, [(1, 10), (2, 20), (3, 30), (4, 41)]);
+            assert!(refused.unwrap_err().to_string().contains("each old row's id and key"));
+        }
+        let rightly = [first.clone(), first, edit(&view, 4, None).await];
+        run(&world, &view, plan(Operation::Delete), &rightly).await.unwrap();
+        assert_eq!(latest(&table).await, [(2, 20), (3, 30)]);
+        table.verify().await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_notices_a_deleted_row_that_lies_in_no_file() {
+    let world = World::new(1);
+    let (table, _) = start(&world).await;
+    table.delete(sql("id = 2")).await.unwrap();
+    let view = table.view(Target::Latest).await.unwrap();
+    let dead = view.log_view().dead_rows(&[0..=u64::MAX]).await.unwrap();
+    table.verify().await.unwrap();
+    compact(&table).await.unwrap();
+    table.verify().await.unwrap();
+
+    let kill = attach_ids(table.lake().logs().objects(), table.id(), dead).await.unwrap();
+    let version = table.view(Target::Latest).await.unwrap().version();
+    let change = Change { operation: Operation::Delete, kill, ..Change::default() };
+    table.commit_change(change, Some(Basis { version, read: None, seen: None })).await.unwrap();
+    let error = table.verify().await.unwrap_err();
+    assert!(matches!(error, Error::Corrupt { .. }), "{error}");
+    assert!(error.to_string().contains("1 deleted rows that lie in no file"), "{error}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_key_that_exists_is_found_at_the_end_of_a_long_insert() {
     let world = World::new(1);

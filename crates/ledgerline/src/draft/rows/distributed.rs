@@ -185,21 +185,22 @@ impl Tally {
     /// The rows that it takes away, each within the bounds of its file.
     ///
     /// Each must be live. Counts and resolves rest on no row being killed twice, and the committer
-    /// checks that only against the commits after `view`.
+    /// checks that only against the commits after `view`. Each must have the key that came beside its
+    /// id, since conflicts and the check for duplicates go by that.
     async fn removals(&mut self, view: &TableView, read: &Filter) -> Result<Removals> {
         let mut removals = Removals::among(view, &crate::Plan::default());
         let mut files = if self.removed.is_empty() { Vec::new() } else { view.files(read).await? };
         files.retain(|live| self.removed.range_cardinality(live.row_range()) > 0);
-        // A compacted file's range of ids also spans the dead rows that it has dropped.
-        let (stored, dead, superseded) =
-            futures::try_join!(view.row_ids(&files), view.dead_in(&files), view.superseded())?;
+        let stores = view.stores(&files, &self.removed, &self.taken);
+        let (are_stored, dead, superseded) =
+            futures::try_join!(stores, view.dead_in(&files), view.superseded())?;
         let is_superseded = |&(key, id): &_| superseded.is_some_and(|rows| rows.holds(key, id));
-        if !self.removed.is_subset(&stored)
-            || !self.removed.is_disjoint(&dead)
-            || self.taken.iter().any(is_superseded)
-        {
+        if !are_stored || !self.removed.is_disjoint(&dead) || self.taken.iter().any(is_superseded) {
             let (name, version) = (view.table().name(), view.version());
-            return Err(invalid(format!("version {version} of {name:?} lacks some of these rows")));
+            return Err(invalid(format!(
+                "version {version} of {name:?} lacks some of these rows: give each old row's id and \
+                 key as a scan of that version gives them"
+            )));
         }
         removals.bounds.extend(files.into_iter().map(|live| (live.id, live.file.bounds)));
         removals.ids = std::mem::take(&mut self.removed);
@@ -212,7 +213,8 @@ impl Destination {
     /// Uploads a worker's share of a statement.
     ///
     /// A batch that takes rows away has a column `_row_id`: a struct of each old row's `_row_id` and
-    /// its key's columns. Any columns beside that are the rows that take their place.
+    /// its key's columns. Any columns beside that are the rows that take their place. The commit is
+    /// refused if a row has another key.
     pub fn stage_edits(&self, plan: EditPlan, rows: Rows) -> BoxFuture<'_, Result<StagedEdits>> {
         Box::pin(async move {
             let stager = self.stager().await?;
