@@ -69,6 +69,20 @@ The copier closes only after it has staged and checked a whole cut. Before that,
 ## Where it meets other features
 
 A closing record waits for the verdicts ahead of it, so it ends a dead writer's transaction in the original as any reader's does. It is no commit: subscribers, engines and connectors see no version, and erasure goes by commits. Dropped tables get none, since the lake log answers for them. A copier with read-only credentials uses a relay, and with no relay it warns and saves its round. Pins are read by version, and need no closed time.
-Engines pick a snapshot from the catalog's list by their own rule, so for them a late commit can still change a past time in a backup.
 
 **Tests.** `crates/ledgerline/tests/tables/backup/settled.rs`, `test_a_copy_that_has_it_all_is_refused_until_it_is_said_to_have_moved` and `test_the_same_address_in_another_store_is_another_lake`.
+
+## Engines that pick a snapshot by time
+
+**Problem.** An engine looks its time up in the table's log of snapshots, and tells the catalog nothing. A backup's last version stood there for every later time, so PyIceberg and DuckDB were given rows for a time that the next round would answer otherwise.
+
+| Option | Outcome |
+|---|---|
+| Log a signpost after the time to which the backup is closed | Not built. That time moves while the version stays, so no stored or shared answer could be reused, and the table's last update would have to move with it for Java to accept the log |
+| **Log only the signpost** | Chosen. The error says to put the time in the name, which is answered for every closed time |
+
+DuckDB 1.5 looks up its present in the same log, so there it is shown only twins, which `AT` misses. A table at version 0 gets the signpost too. An export of a backup keeps its log, as it never changes.
+
+**Cost.** An engine's own time travel in a backup is refused even for a closed time after the last commit, and Spark's table `history` does not give the version there. A load in a backup makes one more read, to notice a takeover.
+
+**Tests.** `engines/test_iceberg_backups.py`.

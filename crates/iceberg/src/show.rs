@@ -30,6 +30,8 @@ impl Catalog {
         if when == NOW && opens {
             client.map_or(Ok(()), settings::check_opening)?;
         }
+        // A backup's metadata differs, and it may have been taken over since the last load.
+        self.lake.writer().is_at_backup().await?;
         if let Some(handle) = client.and_then(Client::frozen).filter(|_| when == NOW) {
             let table = self.lake.table_by_id(handle.table, &name);
             let served = self.mirrors.brief_at(&table, handle.opened).await?;

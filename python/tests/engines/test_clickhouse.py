@@ -11,8 +11,8 @@ from engines import ROOT, TOKEN, by_id, racing
 pytestmark = pytest.mark.engines
 
 
-@pytest.fixture
-def clickhouse(catalog, monkeypatch):
+@contextlib.contextmanager
+def open_clickhouse(catalog, monkeypatch):
     monkeypatch.syspath_prepend(ROOT / ".tools/chdb")
     from chdb.session import Session
 
@@ -26,6 +26,12 @@ def clickhouse(catalog, monkeypatch):
                      storage_endpoint = '{catalog.endpoint}/corvid'""")
         yield lambda text: session.query(text, "ArrowTable")
         session.query("DROP DATABASE lake")
+
+
+@pytest.fixture
+def clickhouse(catalog, monkeypatch):
+    with open_clickhouse(catalog, monkeypatch) as query:
+        yield query
 
 
 def test_clickhouse_reads_every_kind_of_change(catalog, clickhouse):

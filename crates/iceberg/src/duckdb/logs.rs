@@ -56,25 +56,26 @@ pub fn stretches(of: &Twins) -> Vec<(i64, Result<&Twin, Refusal>)> {
 }
 
 /// A twin's own time is in the far future, so that a query which names a time [misses](super::misses)
-/// the table. Other engines would read it, and must not see it.
+/// the table. Other engines would read it, and must not see it. A backup shows only twins.
 pub fn log_snapshots(metadata: &mut Value, lake: &Lake, twins: &Twins) -> Option<()> {
     let newest = twins.all.first()?;
     let saved = metadata["last-updated-ms"].as_i64()?;
     let (schema, mut log) = (metadata["current-schema-id"].clone(), Vec::new());
     let snapshots = metadata["snapshots"].as_array_mut()?;
-    let mut added = BTreeSet::new();
+    let (mut added, is_backup) = (BTreeSet::new(), lake.logs().objects().is_backup());
     let mut stretches = stretches(twins).into_iter().peekable();
     while let Some((from, shown)) = stretches.next() {
         let (id, list, time) = match shown {
             // Version 0 has no snapshot of its own, and is right for any earlier time.
             Ok(twin) => {
-                let time = if newest.version == 0 { 0 } else { YEAR_9999_MS };
+                let time = if newest.version == 0 && !is_backup { 0 } else { YEAR_9999_MS };
                 (id_of_twin(twin.version), format!("{}{}", lake.uri(), twin.list_key), time)
             }
             Err(refusal) => (refusal.id, refusal.name.to_owned(), 0),
         };
         let reaches_its_time = stretches.peek().is_none_or(|(until, _)| saved < *until);
-        let is_current = shown == Ok(newest) && newest.version > 0 && reaches_its_time;
+        let is_current =
+            shown == Ok(newest) && newest.version > 0 && reaches_its_time && !is_backup;
         if !is_current || from < saved {
             log.push(json!({"snapshot-id": id, "timestamp-ms": from}));
         }

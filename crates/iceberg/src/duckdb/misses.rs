@@ -62,8 +62,8 @@ pub async fn guard(
 
 impl Catalog {
     async fn has_missed_a_table_in(&self, client: u64, namespace: &str) -> Result<bool> {
-        let now = self.lake.logs().objects().now();
-        let tables = suspects(&self.session(client).await?, now);
+        let objects = self.lake.logs().objects();
+        let tables = suspects(&self.session(client).await?, objects.now(), objects.is_backup());
         let Some(namespace) =
             Namespace::parse(namespace).ok().filter(|it| it.when == NOW && !tables.is_empty())
         else {
@@ -80,7 +80,8 @@ impl Catalog {
 ///
 /// It also remembers that a table does not exist, and asks about the namespace again with no load.
 /// It began after the previous load of any table that it has loaded.
-fn suspects(session: &Session, now: Time) -> Vec<TableId> {
+/// In a backup every table has a twin.
+fn suspects(session: &Session, now: Time, is_backup: bool) -> Vec<TableId> {
     let openings = || session.openings.iter().rev();
     let may_know_of_a_miss = |last: &Opening| {
         let previous = openings().find(|it| it.table == last.table && it.number < last.number);
@@ -89,7 +90,7 @@ fn suspects(session: &Session, now: Time) -> Vec<TableId> {
     openings()
         .take_while(|it| it.number > session.moved_on_after && it.asked > now - LONGEST_LOAD)
         .take_while(|it| !may_know_of_a_miss(it))
-        .filter(|it| it.version > 0 && it.time > it.asked - LONGEST_TRANSACTION)
+        .filter(|it| is_backup || it.version > 0 && it.time > it.asked - LONGEST_TRANSACTION)
         .map(|it| it.table)
         .collect()
 }

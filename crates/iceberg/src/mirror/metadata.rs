@@ -13,6 +13,7 @@ use crate::schema::Schema;
 /// A list that does not exist. It is not in the bucket, since Spark leaves the name out of a 404.
 const UNKNOWN_APPENDS: &str = "/these-appends-are-unknown-so-start-from-a-later-snapshot";
 const LOST_PLACE: &str = "/this-place-is-forgotten-so-start-a-new-stream";
+pub const SIGNPOST_FOR_SPARK: &str = "/put-the-time-in-the-name-after-an-at-sign";
 pub const NULL_LISTS: &str = "/this-table-now-has-null-lists-that-pyiceberg-would-read-as-empty";
 pub const SIGNPOST: i64 = i64::MAX;
 /// The id of a twin of version 0.
@@ -135,7 +136,7 @@ impl Metadata<'_> {
 
     /// For an export. It has no signpost, and steers no writer to the catalog's folders.
     pub fn standalone(&self, location: &str, schemas: &[Schema], history: &[Snapshot]) -> Value {
-        let mut metadata = self.render(schemas, history);
+        let mut metadata = self.with_log(schemas, history);
         metadata["location"] = location.into();
         metadata["properties"] = json!(properties::exported(self.definition));
         for list in ["snapshots", "snapshot-log"] {
@@ -146,7 +147,19 @@ impl Metadata<'_> {
         metadata
     }
 
+    /// In a backup every time finds the signpost, since a later round may bring a commit from before it.
     pub fn render(&self, schemas: &[Schema], history: &[Snapshot]) -> Value {
+        let mut metadata = self.with_log(schemas, history);
+        if self.lake.logs().objects().is_backup() {
+            metadata["snapshot-log"] = json!([{"snapshot-id": SIGNPOST, "timestamp-ms": 0}]);
+            if history.is_empty() {
+                metadata["snapshots"] = json!([self.signpost()]);
+            }
+        }
+        metadata
+    }
+
+    fn with_log(&self, schemas: &[Schema], history: &[Snapshot]) -> Value {
         let parents = [None].into_iter().chain(history.iter().map(Some));
         let snapshots = history.iter().zip(parents).map(|(it, parent)| self.snapshot(it, parent));
         let signpost = history.last().map(|_| self.signpost());

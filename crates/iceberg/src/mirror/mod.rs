@@ -51,7 +51,7 @@ use self::copies::Copies;
 use self::encode::{DeleteFile, Manifest};
 use self::history::Snapshot;
 use self::imports::Checked;
-use self::metadata::Metadata;
+use self::metadata::{Metadata, SIGNPOST, SIGNPOST_FOR_SPARK, withhold_lists};
 use self::places::Places;
 use self::rows::StoredIds;
 use self::twins::Transactions;
@@ -228,6 +228,10 @@ impl Served {
             metadata.time = metadata.time.min(now + MOST_LOGGED_AHEAD);
         }
         let mut metadata = metadata.render(schemas, &history);
+        if library == Library::Java && !self.mirror.is_brief {
+            let is_signpost = |id| id == SIGNPOST.cast_unsigned();
+            withhold_lists(&mut metadata, |id| is_signpost(id).then_some(SIGNPOST_FOR_SPARK));
+        }
         metadata::add_lost_places(&mut metadata, &lost);
         if bait.is_some() {
             // So it looks for new rows in an overwrite's range before it sends that again.
