@@ -46,5 +46,6 @@ A Delta writer feature that is not known to be harmless counts as a rule, so the
   Their other writes go on. A table that has been written to cannot catch up, so `adopt --settings-only` reads the settings of a table in any state. It is a flag of its own, because a catch-up that succeeded without its rows would mislead.
   Refusing every change of rows until then was built (`e85b1554`) and taken back. That release's manual and warnings said that rules are not kept up, and the refusal would have stopped every stream into such a table at the upgrade, for a rule that few sources have.
   Cleanup goes on too, by the retention that the table has shown since it was adopted. To halt it would have halted erasure without a word, for history that the older release was already expiring.
+  `upgrade` now names these tables. It cannot take their settings itself: a table keeps only its source's folder, and an Iceberg source is one metadata file of many there. And any writer can commit that address, so [no command reads there](../SECURITY.md#imports) unless its user has named the place.
 
 `python/tests/adopt/test_metadata.py` and `test_settings.py` hold the cases.

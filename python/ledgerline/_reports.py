@@ -95,6 +95,8 @@ class UpgradeReport:
     """How many tables were in the older format, dropped ones too."""
     damaged: list[str]
     """The tables that it left out since their logs are damaged, by name, or if dropped by id."""
+    adopted: list[str]
+    """The tables that lack their sources' settings until `adopt` is run with `settings_only`."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -11,6 +11,7 @@ use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use ledgerline_bucket::{Creation, Hedging};
 use ledgerline_commit::{Local, Writer, explain};
+use ledgerline_format::adoption::SETTINGS_READ;
 use ledgerline_format::upgrade::{CONSENT, Format, Required};
 use ledgerline_format::{Action, Error, Floor, LogId, Result, Table, TableId, codec, layout};
 use ledgerline_log::{Floors, Head, Logs};
@@ -40,6 +41,9 @@ pub struct UpgradeReport {
     pub tables: u64,
     /// The tables that it left out since their logs are damaged, by name, or if dropped by id.
     pub damaged: Vec<String>,
+    /// The tables that an older release adopted, and that still lack their sources' settings. It
+    /// cannot read those, since any writer may have chosen a source's address.
+    pub adopted: Vec<String>,
 }
 
 /// What becomes of backups and processes. It is said before anything is written.
@@ -52,6 +56,7 @@ pub const UPGRADE_NOTICE: &str = "after an upgrade, older releases refuse this l
 struct Found {
     was_old: bool,
     has_outputs: bool,
+    lacks_settings: bool,
 }
 
 struct Upgrade {
@@ -147,7 +152,8 @@ impl Upgrade {
         let mut raised = stream::iter(tables).map(raise).buffer_unordered(TABLES_AT_ONCE);
         while let Some((table, name, outcome)) = raised.next().await {
             match failures.note(outcome)? {
-                Some(Some(Found { was_old, has_outputs })) => {
+                Some(Some(Found { was_old, has_outputs, lacks_settings })) => {
+                    report.adopted.extend(lacks_settings.then_some(name));
                     report.tables += u64::from(was_old);
                     followed.extend((has_outputs && (was_old || is_due)).then_some(table));
                 }
@@ -159,6 +165,7 @@ impl Upgrade {
         }
         failures.end()?;
         report.damaged.sort();
+        report.adopted.sort();
         followed.retain(|_| !self.options.dry_run);
         let anchor = |table| anchor_places(&self.writer, table);
         let anchored = stream::iter(followed).map(anchor).buffer_unordered(TABLES_AT_ONCE);
@@ -201,7 +208,13 @@ impl Upgrade {
         // An older release may have added a subscriber until then.
         let head = self.writer.logs().log(id).cached().unwrap_or(head);
         let has_outputs = head.state.table.subscribers.values().any(|it| it.output.is_some());
-        Ok(Found { was_old, has_outputs })
+        // In a dry run, the table's log may have yet to note that it was created.
+        let definition = head.state.definitions().max_by_key(|it| it.revision);
+        let lacks_settings = !head.state.table.dropped
+            && definition.is_some_and(|it| {
+                it.adoption.is_some() && !it.properties.contains_key(SETTINGS_READ)
+            });
+        Ok(Found { was_old, has_outputs, lacks_settings })
     }
 
     /// Repeats a log's last floor in the second format. A purge must publish the floor after it.

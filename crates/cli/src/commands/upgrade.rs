@@ -30,6 +30,12 @@ impl Upgrade {
         for table in &report.damaged {
             text += &format!("\nleft out {table}, which is damaged: mend or drop it");
         }
+        for table in &report.adopted {
+            text += &format!(
+                "\n{table} lacks its source's rules and retention: run `ledgerline adopt {table} \
+                 SOURCE --settings-only` before you write to it"
+            );
+        }
         if dry_run { context.print(report, text) } else { context.print_saved(report, text) }
     }
 }

@@ -174,7 +174,7 @@ async fn an_upgrade_lets_open_handles_write_and_shuts_out_older_ones() {
     warm.append(rows(&[(21, 0)])).await.unwrap();
     let expected = contents(&new(&world)).await;
 
-    let report = UpgradeReport { upgraded: true, tables: 3, damaged: Vec::new() };
+    let report = UpgradeReport { upgraded: true, tables: 3, ..UpgradeReport::default() };
     assert_eq!(upgrade(&new(&world)).await, Ok(report));
     assert!(warm.append(rows(&[(22, 0)])).await.is_err());
     assert!(is_too_new(older(&world).table("a").await));
