@@ -8,6 +8,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_data::{Batches, KeyCollector, Keys, Predicate, Reader, slices};
 use ledgerline_format::Filter;
 
+use crate::split::Order;
 use crate::view::filter_of;
 use crate::{
     Expression, LiveFile, Plan, Result, Rows, Split, TableView, Target, Version, invalid, simple,
@@ -146,12 +147,22 @@ impl Scan {
     /// Cuts it into parts that read about `target_bytes` of files each, for workers to read.
     /// Together they give its rows. Its condition must be a [`Where`](crate::Where), if it has one.
     pub async fn splits(&self, target_bytes: u64) -> Result<Vec<Split>> {
+        self.cut(target_bytes, Order::Any).await
+    }
+
+    /// The same, but one after another they give its rows oldest first. Compacted files whose rows
+    /// interleave are one split, however large, which sorts them and may spill to the temporary folder.
+    pub async fn splits_oldest_first(&self, target_bytes: u64) -> Result<Vec<Split>> {
+        self.cut(target_bytes, Order::OldestFirst).await
+    }
+
+    async fn cut(&self, target_bytes: u64, order: Order) -> Result<Vec<Split>> {
         if self.keys.is_some() {
             return Err(invalid("the rows of a get cannot be cut into splits: use a scan"));
         }
         let test = self.predicate.as_ref().map(simple::sendable).transpose()?;
         let plan = self.view.plan_by_ids(&self.filter).await?;
-        Ok(Split::cut(&self.view, self.schema(), test, plan, target_bytes))
+        Ok(Split::cut(&self.view, self.schema(), test, plan, target_bytes, order))
     }
 
     /// Whether its rows are sure to come oldest first. Those of compacted files may not.

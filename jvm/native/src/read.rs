@@ -115,6 +115,7 @@ pub enum Call {
     Splits {
         scan: Asked,
         target_bytes: u64,
+        oldest_first: bool,
     },
     Open {
         scan: Asked,
@@ -193,12 +194,16 @@ impl Call {
                 let bytes: u64 = files.iter().map(|live| live.file.bytes).sum();
                 Ok(json!({ "rows": rows, "bytes": bytes }))
             }
-            Self::Splits { mut scan, target_bytes } => {
+            Self::Splits { mut scan, target_bytes, oldest_first } => {
                 let scan = scan.scan()?;
                 let describe =
                     |it: &Split| json!({ "split": blob(it.to_bytes()), "bytes": it.bytes() });
                 caller.wait(async move {
-                    Ok(scan.splits(target_bytes).await?.iter().map(describe).collect())
+                    let splits = match oldest_first {
+                        true => scan.splits_oldest_first(target_bytes).await?,
+                        false => scan.splits(target_bytes).await?,
+                    };
+                    Ok(splits.iter().map(describe).collect())
                 })
             }
             Self::Open { scan: mut asked, schema } => {

@@ -10,7 +10,7 @@ mod doomed;
 mod job;
 mod plan;
 mod revived;
-mod sort;
+pub(crate) mod sort;
 mod survey;
 #[cfg(test)]
 mod tests;

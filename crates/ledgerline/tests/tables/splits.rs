@@ -142,3 +142,39 @@ async fn splits_skip_files_and_share_out_a_large_one() {
     let inexact = Where::In("id".to_owned(), Arc::new(Float64Array::from(vec![2.5])));
     assert!(matches!(view.scan(None, Some(Arc::new(inexact))), Err(Error::InvalidInput(_))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn splits_give_rows_oldest_first_however_they_are_stored() {
+    use ledgerline::{CompactOptions, Effort};
+
+    let (world, mut dice) = (World::new(1), StdRng::seed_from_u64(1));
+    let table = world.lake().create_table("t", &schema(), &Default::default()).await.unwrap();
+    let mut append = async |ids: std::ops::Range<i64>| {
+        table.append(rows(&Vec::from_iter(ids.map(|id| (id, dice.random()))))).await.unwrap();
+    };
+    append(0..100_000).await;
+    append(100_000..200_000).await;
+    let (sort_by, target_bytes) = (vec!["kg".to_owned()], Some(1 << 20));
+    let options =
+        CompactOptions { sort_by, target_bytes, effort: Effort::Full, ..Default::default() };
+    assert!(table.compact(options).await.unwrap().files_added > 1);
+    append(200_000..600_000).await;
+    table.delete(sql("id % 1000 = 7")).await.unwrap();
+
+    let view = table.view(Target::Latest).await.unwrap();
+    for columns in [vec!["id"], vec!["_row_id", "id"]] {
+        let scan =
+            view.scan(Some(columns.iter().map(|it| (*it).to_owned()).collect()), None).unwrap();
+        let (splits, mut found) = (scan.splits_oldest_first(1).await.unwrap(), Vec::<i64>::new());
+        assert!(splits.len() > 1);
+        for split in splits {
+            let mut batches =
+                Split::from_bytes(&split.to_bytes()).unwrap().read(table.lake()).unwrap();
+            while let Some(batch) = batches.try_next().await.unwrap() {
+                assert_eq!(batch.schema(), *scan.schema());
+                found.extend(batch["id"].as_primitive::<Int64Type>().values());
+            }
+        }
+        assert!(found.into_iter().eq((0..600_000).filter(|id| id % 1000 != 7)));
+    }
+}

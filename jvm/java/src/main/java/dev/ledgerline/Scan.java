@@ -71,8 +71,20 @@ public final class Scan {
    * Cuts it into parts that read about so many bytes of files each. Together they give its rows.
    */
   public List<Split> splits(long targetBytes) {
+    return cut(targetBytes, false);
+  }
+
+  /**
+   * The same, but one after another they give its rows oldest first. Compacted files whose rows
+   * interleave are one split, however large, which sorts them and may spill to {@code TMPDIR}.
+   */
+  public List<Split> splitsOldestFirst(long targetBytes) {
+    return cut(targetBytes, true);
+  }
+
+  private List<Split> cut(long targetBytes, boolean isOldestFirst) {
     return Values.list(
-        call("splits").with("target_bytes", targetBytes).run(),
+        call("splits").with("target_bytes", targetBytes).with("oldest_first", isOldestFirst).run(),
         it -> new Split(Values.bytes(it.get("split")), it.get("bytes").asLong()));
   }
 

@@ -12,7 +12,7 @@ final class Demands implements Serializable {
   /** Whether it gives old rows, though Flink's planner expects none. */
   boolean oldRows;
 
-  /** Whether its inserts must keep their order, since a sink takes each key's last. */
+  /** Whether one subtask gives its rows oldest first, since a sink takes each key's last. */
   boolean inOrder;
 
   /** Whether {@link LakeJobs#check} has seen its job. */

@@ -19,7 +19,10 @@ enum Hazard {
   TIED_RANKS,
   EVENT_TIME_CONDITIONS,
   UNEQUAL_BRANCHES,
-  CYCLES;
+  CYCLES,
+
+  /** This one is not refused, but avoided at a cost. */
+  UNORDERED_ROWS;
 
   private static final ConfigOption<List<String>> ALLOWED =
       ConfigOptions.key("ledgerline.allow").stringType().asList().defaultValues();

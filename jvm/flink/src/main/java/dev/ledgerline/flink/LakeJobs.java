@@ -19,6 +19,7 @@ public final class LakeJobs {
     Hazard.checkNames(job);
     OtherSinks.mend(job);
     Refusals.check(job);
+    AppendOrder.keep(job);
     Unions.keepOrder(job);
     JointEnd.arrange(job);
     for (Step step : Step.Submitted.allOf(job).toList()) {

@@ -210,7 +210,7 @@ public final class LakeSink {
     if (layout.isKeyed()) {
       changelog.giveOldRows();
       upstream.keepUpdatesWhole();
-      upstream.keepInsertsInOrder();
+      AppendOrder.demand(changelog.last());
       if (!layout.covers(schema)) {
         upstream.alignCheckpoints();
         changelog.keepDeletes();

@@ -137,7 +137,7 @@ record Reading(
       if (isSql && !follows) {
         scan.requireUniqueKeys();
       }
-      return scan.splits(SPLIT_BYTES);
+      return demands.inOrder ? scan.splitsOldestFirst(SPLIT_BYTES) : scan.splits(SPLIT_BYTES);
     }
   }
 

@@ -29,9 +29,6 @@ final class Unions {
     for (StreamNode node : job.getStreamNodes()) {
       for (StreamEdge edge : node.getInEdges()) {
         var branch = new Submitted(job, job.getSourceVertex(edge));
-        if (edge.getPartitioner() instanceof RebalancePartitioner && givesOrderedInserts(branch)) {
-          edge.setPartitioner(new GlobalPartitioner<>());
-        }
         if (!isDealtOut(node, edge) || !(branch.is(OF_SQL) || givesChanges(branch))) {
           continue;
         }
@@ -57,12 +54,6 @@ final class Unions {
                 .filter(it -> it.getTypeNumber() == edge.getTypeNumber())
                 .count()
             > 1;
-  }
-
-  /** Such rows are all in one subtask. They are dealt out behind {@code scan.parallelism} too. */
-  private static boolean givesOrderedInserts(Step step) {
-    return step.upstream().noneMatch(Step::keepsState)
-        && step.readings().anyMatch(it -> it.isSql() && it.demands().inOrder);
   }
 
   private static boolean givesChanges(Step step) {

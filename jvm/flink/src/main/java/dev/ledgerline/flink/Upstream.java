@@ -25,7 +25,7 @@ record Upstream(Transformation<?> last) {
           "\\w*Group\\w*Aggregate|Join(?!\\(joinType=\\[Inner)|MultiJoin|"
               + "Rank|\\w*Limit|SinkMaterializer");
 
-  private static final Pattern MATERIALIZER = operator("SinkMaterializer");
+  static final Pattern MATERIALIZER = operator("SinkMaterializer");
 
   /** Those that may pass on an update's old row and drop its new one. */
   private static final Pattern FILTER =
@@ -96,20 +96,6 @@ record Upstream(Transformation<?> last) {
   /** Has the lake's sources put no barrier between a commit's old rows and its new ones. */
   void keepUpdatesWhole() {
     readings().forEach(it -> it.demands().wholeUpdates = true);
-  }
-
-  /** Has one subtask follow each table whose inserts come here through no step with state. */
-  void keepInsertsInOrder() {
-    keepInsertsInOrder(new Step.Planned(last));
-  }
-
-  private static void keepInsertsInOrder(Step step) {
-    step.reading()
-        .filter(Reading::follows)
-        .ifPresent(it -> it.demands().inOrder = !it.givesChanges());
-    if (!step.keepsState()) {
-      step.inputs().forEach(Upstream::keepInsertsInOrder);
-    }
   }
 
   /** Has no barrier overtake rows on their way here. */
