@@ -29,7 +29,19 @@ Text like `Struct{id=P1}` is refused at once. The check also came after the key'
 If no record of a partition has both a key and a value, nothing shows that `"P1"` in quotes is not the key's own text. To fail at each tombstone that finds no row would stop compacted topics and topics of deletes.
 So the rule for `Struct{id=P1}` became one for all text that another converter may have written: quotes, brackets, an object, a control character, or bytes that are no UTF-8. Avro and Protobuf from a schema registry begin with a zero byte.
 To refuse those outright would stop tables whose keys really are such text. So a table keeps one more offset once a record has put a row under such a key, and its tombstones then pass. Kafka's `HoistField$Key` says the same by hand, so there is no new setting.
-A key that reads as plain text is still taken as it stands. Bare Avro of 16 to 63 bytes does, since its length is then a printable character.
+
+That left a key that reads as plain text: another column's value, or bare Avro of 16 to 63 bytes, whose length is a printable character. With values that had no record key, the tombstone `P2` deleted the row `P2` whatever it stood for.
+
+| Option | Outcome |
+|---|---|
+| Refuse every tombstone whose key names no column | Not built. The manual's first example has such keys |
+| Fail where a tombstone finds no row | Not built. It stops compacted topics, and misses the delete of a wrong row |
+| Refuse it until its own partition has shown such a key to be a row's | Not built. Any partition of a compacted topic may begin with a tombstone |
+| **Refuse it at its commit, unless its topic has shown that or the table is empty** | Chosen |
+
+A table keeps one more offset for a partition once a record has put a row under its own lone key. That is saved with the row, so a table that only one topic fills is either empty or has the proof, whichever partition comes first. In an empty table the delete is left out, so that it cannot take a row that comes meanwhile.
+The check waits for the commit, since earlier releases kept no such offset: after an upgrade, any later record of the first batch will do.
+A topic of deletes alone has no proof, so its user says `lake.trust.keys`. `HoistField$Key` would not do there, since it turns the null keys of other records into keys that differ.
 
 ## Aborted transactions
 

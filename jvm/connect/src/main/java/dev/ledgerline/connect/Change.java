@@ -23,7 +23,7 @@ import org.apache.arrow.vector.types.pojo.Field;
  * @param cells by column, as {@link Cells} gives them; one that the record leaves out is absent
  * @param unchanged the columns that it leaves out since only the old row has their values
  * @param hasOtherKey whether the record's key is not that of the row in its value
- * @param hasEncodedKey whether the record's key is an {@link EncodedKey}
+ * @param keyForm that of the record's key
  */
 record Change(
     Columns columns,
@@ -31,7 +31,7 @@ record Change(
     boolean deletes,
     Set<String> unchanged,
     boolean hasOtherKey,
-    boolean hasEncodedKey) {
+    KeyForm keyForm) {
   private static final String DELETED = "_ledgerline_deleted";
 
   /** The core's column for the paths that each row leaves out, parted by two zero bytes. */
@@ -45,7 +45,7 @@ record Change(
   record Omission(String within, Field field) {}
 
   Change(Columns columns, Map<String, Object> cells, boolean deletes) {
-    this(columns, cells, deletes, Set.of(), false, false);
+    this(columns, cells, deletes, Set.of(), false, KeyForm.ABSENT);
   }
 
   /** Writes changes in their order. They must have been converted for these columns. */

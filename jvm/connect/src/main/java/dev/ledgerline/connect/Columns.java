@@ -53,11 +53,11 @@ record Columns(Schema schema, List<String> key) {
   }
 
   private Change delete(SinkRecord record, Object recordKey) {
-    boolean isEncoded = EncodedKey.is(recordKey);
+    KeyForm form = KeyForm.of(recordKey);
     try {
-      return new Change(this, keyCells(recordKey), true, Set.of(), false, isEncoded);
+      return new Change(this, keyCells(recordKey), true, Set.of(), false, form);
     } catch (DataException unfit) {
-      throw isEncoded ? EncodedKey.refusal(record) : unfit;
+      throw form == KeyForm.ENCODED ? EncodedKey.refusal(record) : unfit;
     }
   }
 
@@ -77,7 +77,7 @@ record Columns(Schema schema, List<String> key) {
     }
     var cells = Cells.convertMembers(schema.getFields(), given, true);
     boolean hasOtherKey = recordKey != null && !names(recordKey, cells);
-    return new Change(this, cells, false, unchanged, hasOtherKey, EncodedKey.is(recordKey));
+    return new Change(this, cells, false, unchanged, hasOtherKey, KeyForm.of(recordKey));
   }
 
   /** Whether a tombstone with this key would delete this row. */

@@ -100,9 +100,36 @@ final class Lane {
   }
 
   private void endBefore(Entry bad, ConnectException why) {
-    entries.removeIf(it -> it.record.originalKafkaOffset() > bad.record.originalKafkaOffset());
+    entries.removeIf(it -> it.record.originalKafkaOffset() >= bad.record.originalKafkaOffset());
     reached = bad.before;
     failure = why;
+  }
+
+  /** Whether it has a tombstone of whose key no record of its partition has shown the meaning. */
+  boolean hasDoubtfulDeletes() {
+    return entries.stream().anyMatch(this::isDoubtful);
+  }
+
+  private boolean isDoubtful(Entry it) {
+    return it.change.deletes() && it.change.keyForm().isLone() && !reached.hasSameKey();
+  }
+
+  void skipDoubtfulDeletes() {
+    entries.removeIf(this::isDoubtful);
+  }
+
+  /** Ends before the first of those tombstones. */
+  void refuseDoubtfulDeletes() {
+    Entry first = entries.stream().filter(this::isDoubtful).findFirst().orElseThrow();
+    endBefore(
+        first,
+        BadRecords.intolerable(
+            first.record,
+            "it is not known which row this tombstone deletes, since its key names no column, and"
+                + " no record of its topic has shown that such a key is the table's. If it is, set "
+                + SinkConfig.TRUSTS_KEYS
+                + " to true. Otherwise set a key.converter that reads the table's key, or filter"
+                + " out tombstones"));
   }
 
   /** How many records, good or bad, it has taken since its last commit. */

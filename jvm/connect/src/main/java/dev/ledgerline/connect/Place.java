@@ -26,6 +26,7 @@ import org.apache.kafka.connect.sink.SinkRecord;
  *       has the topic's id and a hash of the table's name at that time, where those were known.
  *   <li>{@code gps-0/reset} is there while a reset may have been meant for this partition too.
  *   <li>{@code gps-0/other-key} is the offset of the first record whose key was not its row's.
+ *   <li>{@code gps-0/same-key} is that of the first whose key was a lone value, and its row's.
  *   <li>{@code gps-0/deleted} is that of the first delete since a record's key was its row's.
  *   <li>{@code gps-0/as-text} is that of the first record whose {@link EncodedKey} was its row's.
  *   <li>{@code gps-0/start/ID} is an offset before which the connector wants no record for any
@@ -48,6 +49,7 @@ record Place(TopicPartition partition, Map<String, Long> held) {
   private static final String TIME = "/time";
   private static final String RESET = "/reset";
   private static final String OTHER_KEY = "/other-key";
+  private static final String SAME_KEY = "/same-key";
   private static final String DELETED = "/deleted";
   private static final String AS_TEXT = "/as-text";
   private static final String START = "/start";
@@ -258,7 +260,7 @@ record Place(TopicPartition partition, Map<String, Long> held) {
     var marked = new HashMap<>(held);
     if (change.deletes()) {
       requireRowKeys(record);
-      if (change.hasEncodedKey() && !held.containsKey(AS_TEXT)) {
+      if (change.keyForm() == KeyForm.ENCODED && !held.containsKey(AS_TEXT)) {
         throw EncodedKey.refusal(record);
       }
       marked.putIfAbsent(DELETED, record.originalKafkaOffset());
@@ -269,11 +271,23 @@ record Place(TopicPartition partition, Map<String, Long> held) {
       marked.putIfAbsent(OTHER_KEY, record.originalKafkaOffset());
     } else if (record.key() != null) {
       marked.remove(DELETED);
-      if (change.hasEncodedKey()) {
+      if (change.keyForm().isLone()) {
+        marked.putIfAbsent(SAME_KEY, record.originalKafkaOffset());
+      }
+      if (change.keyForm() == KeyForm.ENCODED) {
         marked.putIfAbsent(AS_TEXT, record.originalKafkaOffset());
       }
     }
     return new Place(partition, marked);
+  }
+
+  /** Whether a record has shown that a lone value in its key is the table's key. */
+  boolean hasSameKey() {
+    return held.containsKey(SAME_KEY);
+  }
+
+  boolean hasOtherKey() {
+    return held.containsKey(OTHER_KEY);
   }
 
   /** Fails unless a tombstone's key can be taken for that of a row. */

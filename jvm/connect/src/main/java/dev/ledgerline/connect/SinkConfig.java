@@ -22,6 +22,7 @@ import org.apache.kafka.connect.sink.SinkTask;
 
 /** A connector's options. Those of {@link LakeOptions} begin with {@code lake.} too. */
 final class SinkConfig extends AbstractConfig {
+  static final String TRUSTS_KEYS = "lake.trust.keys";
   private static final String OVERRIDE = "consumer.override.";
   private static final String PREFIX = "lake.";
   private static final String URI = "lake.uri";
@@ -60,6 +61,12 @@ final class SinkConfig extends AbstractConfig {
               ConfigDef.Importance.MEDIUM,
               "A past instant at which new partitions start. By default they are read whole.")
           .define(
+              TRUSTS_KEYS,
+              ConfigDef.Type.BOOLEAN,
+              false,
+              ConfigDef.Importance.MEDIUM,
+              "States that a tombstone's key is the table's key, where no other record shows it.")
+          .define(
               WRITER,
               ConfigDef.Type.STRING,
               null,
@@ -81,6 +88,10 @@ final class SinkConfig extends AbstractConfig {
     } catch (DateTimeParseException error) {
       throw new ConfigException(START, getString(START), "give it as 2027-01-05T10:00:00Z");
     }
+  }
+
+  boolean trustsKeys() {
+    return getBoolean(TRUSTS_KEYS);
   }
 
   Lake open() {

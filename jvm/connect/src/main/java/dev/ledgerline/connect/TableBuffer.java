@@ -54,6 +54,7 @@ final class TableBuffer {
   private final TableNames names;
   private final Table table;
   private final String writer;
+  private final boolean trustsKeys;
   private final Places places;
   private final Decoder decoder;
   private final BadRecords badRecords;
@@ -77,6 +78,7 @@ final class TableBuffer {
     this.lake = lake;
     this.names = names;
     writer = config.writer();
+    trustsKeys = config.trustsKeys();
     places = new Places(lake, config);
     this.decoder = decoder;
     this.badRecords = badRecords;
@@ -208,7 +210,9 @@ final class TableBuffer {
   /** The changes of those records that the table can take as it is now. */
   private List<Change> judge(List<Lane> due) {
     refresh();
-    if (convertAgain(due).stream().anyMatch(OldRows::areNeededBy)) {
+    convertAgain(due);
+    settleDoubtfulDeletes(due);
+    if (changesOf(due).stream().anyMatch(OldRows::areNeededBy)) {
       try (TableView view = table.latest()) {
         use(view.destination());
         oldRowsVersion = view.version();
@@ -217,6 +221,37 @@ final class TableBuffer {
       }
     }
     return changesOf(due);
+  }
+
+  /**
+   * A tombstone whose key is a lone value needs a record of its topic that shows what such keys
+   * are, unless there is no row that it could mean. A compacted topic may begin with such.
+   */
+  private void settleDoubtfulDeletes(List<Lane> due) {
+    List<Lane> doubtful =
+        due.stream().filter(it -> !trustsKeys && it.hasDoubtfulDeletes()).toList();
+    if (doubtful.isEmpty()) {
+      return;
+    } else if (changesOf(due).stream().allMatch(Change::deletes) && isEmpty()) {
+      doubtful.forEach(Lane::skipDoubtfulDeletes);
+      return;
+    }
+    // Read after the rows, so that it has what their records showed.
+    var known = new HashMap<>(places.of(table));
+    lanes.forEach((partition, lane) -> known.put(partition, lane.reached()));
+    for (Lane lane : doubtful) {
+      String topic = lane.reached().partition().topic();
+      var its = known.values().stream().filter(it -> it.partition().topic().equals(topic)).toList();
+      if (its.stream().noneMatch(Place::hasSameKey) || its.stream().anyMatch(Place::hasOtherKey)) {
+        lane.refuseDoubtfulDeletes();
+      }
+    }
+  }
+
+  private boolean isEmpty() {
+    try (TableView view = table.latest()) {
+      return view.scan().count() == 0;
+    }
   }
 
   private List<Change> convertAgain(List<Lane> due) {

@@ -210,7 +210,7 @@ class RecordsTest extends WithWorker {
   @ValueSource(strings = {"\"P1\"", "{\"ID\": \"P1\"}", "[\"P1\"]", "\0\0\0\0\7\4P1"})
   void tombstonesWithKeysInAnotherFormFailThoughNoRecordHasBothKeys(String key) throws Exception {
     final Table table = createParcels();
-    connectWithDeadLetters();
+    connect(Map.of("errors.tolerance", "all", "lake.trust.keys", "true"));
     produce(name, null, null, "{\"id\": \"P1\", \"kg\": 7}");
     produce(name, null, "P9", null);
     produce(name, null, key, null);

@@ -627,10 +627,58 @@ class TaskTest {
     assertThat(table.offsets("connect/sink")).doesNotContainKey("t-1");
   }
 
+  private LakeSinkTask taskThatTrustsKeys() {
+    return task(
+        true, Map.of("name", "sink", "lake.uri", folder.toString(), "lake.trust.keys", "true"));
+  }
+
+  /** The second is another row's key, and the third is P1 in Avro with no registry's header. */
+  @ParameterizedTest
+  @ValueSource(strings = {"parcel-P1", "P2", " P1-of-sixteen-long"})
+  void tombstonesWhoseKeysNothingExplainsFailTheTask(String key) {
+    final Table table = tableWithTextKey();
+    LakeSinkTask task = task(true);
+    task.put(values(Map.of("id", "P1"), Map.of("id", "P2")));
+    task.put(
+        List.of(record(FIRST, 2, 5, key, null), record(FIRST, 3, 5, null, Map.of("id", "P3"))));
+    assertThatThrownBy(() -> commit(task, FIRST))
+        .hasMessageContainingAll("offset 2 of t-0", "lake.trust.keys");
+    assertThat(reported).isEmpty();
+    assertThat(Fixtures.rows(table)).containsExactly("P1", "P2");
+    assertThat(table.offsets("connect/sink")).containsEntry("t-0", 2L);
+
+    LakeSinkTask told = taskThatTrustsKeys();
+    told.put(List.of(record(FIRST, 2, 5, "P1", null)));
+    commit(told, FIRST);
+    assertThat(Fixtures.rows(table)).containsExactly("P2");
+  }
+
+  @Test
+  void tombstonesNeedNoSettingIfTheirKeysNameColumnsOrTheirTopicExplainsThem() {
+    final Table table = tableWithTextKey();
+    LakeSinkTask task = task(true);
+    task.put(values(Map.of("id", "P1"), Map.of("id", "P2"), Map.of("id", "P3")));
+    task.put(List.of(record(FIRST, 3, 5, Map.of("id", "P1"), null)));
+    commit(task, FIRST);
+    task.put(
+        List.of(record(FIRST, 4, 5, "P2", null), record(FIRST, 5, 5, "P4", Map.of("id", "P4"))));
+    commit(task, FIRST);
+    LakeSinkTask other = task(true);
+    other.put(List.of(record(SECOND, 0, 5, "P3", null)));
+    commit(other, SECOND);
+    assertThat(Fixtures.rows(table)).containsExactly("P4");
+
+    task.put(List.of(record(FIRST, 6, 5, "P4", Map.of("id", "P5"))));
+    commit(task, FIRST);
+    other.put(List.of(record(SECOND, 1, 5, "P4", null)));
+    assertThatThrownBy(() -> commit(other, SECOND)).hasMessageContaining("offset 1 of t-1");
+    assertThat(Fixtures.rows(table)).containsExactly("P4", "P5");
+  }
+
   @Test
   void keysThatProveToDifferAfterTombstonesFailTheTask() {
     final Table table = tableWithTextKey();
-    LakeSinkTask task = task(true);
+    LakeSinkTask task = taskThatTrustsKeys();
     task.put(
         List.of(
             record(FIRST, 0, 5, null, Map.of("id", "P1")),
