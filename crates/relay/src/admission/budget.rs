@@ -108,13 +108,7 @@ impl Budget {
     /// Whether a call may begin beside so many bytes, whatever its own size. `is_pressing` says that a
     /// new call is among those that wait.
     pub fn allows(&mut self, in_progress: u64, is_pressing: bool) -> bool {
-        let share = if is_pressing {
-            1.0
-        } else if *XE {
-            0.35
-        } else {
-            BACKLOGS_SHARE
-        };
+        let share = if is_pressing { 1.0 } else { BACKLOGS_SHARE };
         let Some(limit) = self.limit.as_mut().filter(|it| in_progress as f64 > it.bytes * share)
         else {
             return true;
@@ -174,7 +168,7 @@ impl Budget {
             limit.experiment = None;
             self.limit.take_if(|limit| now - limit.last_reached > LIFTED_AFTER);
         } else if is_queue {
-            match limit.cut(rate, lateness, took[0].max(took[1]), in_progress, is_get_late) {
+            match limit.cut(rate, lateness, took[0].max(took[1]), in_progress) {
                 None => {}
                 // The link may still be full, so it bears with today's delay and with little more.
                 Some(Vain { is_unclear: true, .. }) if !is_get_late => {
@@ -209,14 +203,7 @@ impl Limit {
     }
 
     /// Cuts it again once the last cut has shown its effect, unless cuts have brought no relief.
-    fn cut(
-        &mut self,
-        rate: f64,
-        lateness: f64,
-        took: Duration,
-        in_progress: u64,
-        is_get_late: bool,
-    ) -> Option<Vain> {
+    fn cut(&mut self, rate: f64, lateness: f64, took: Duration, in_progress: u64) -> Option<Vain> {
         let (now, bytes) = (Instant::now(), self.bytes);
         let begin = Experiment { began: now, bytes, rate, lateness, cuts: 0, settled: None };
         let experiment = self.experiment.get_or_insert(begin);
@@ -227,9 +214,8 @@ impl Limit {
             experiment.settled = experiment.settled.or(is_within.then_some(now));
             experiment.settled.filter(|since| now - *since >= took)?;
         }
-        let is_at_least = bytes <= LEAST_BYTES && experiment.cuts >= 2 && is_get_late && *XD;
-        if experiment.cuts >= CUTS || is_at_least {
-            let is_deep = rate < experiment.rate / 2.0 || is_at_least;
+        if experiment.cuts >= CUTS {
+            let is_deep = rate < experiment.rate / 2.0;
             if lateness < experiment.lateness * RELIEF {
                 *experiment = Experiment { rate: experiment.rate, ..begin };
             } else if is_deep || now - experiment.began > LONGEST_EXPERIMENT {
@@ -243,5 +229,3 @@ impl Limit {
         None
     }
 }
-static XD: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("XD").is_ok());
-static XE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("XE").is_ok());
