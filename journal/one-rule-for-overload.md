@@ -74,6 +74,18 @@ If the least budget has not lowered the traffic and only puts are late, the rela
 Without the condition on puts, a store that had become slower just as readers came was taken for such a link, and 15 to 235 of 1,500 reads were held up.
 That test has two seeds. Of eight, the eighth still has 151 held up, and had 166 without that condition. It was not run on the earlier rule.
 
+## Three tests that miss on other seeds
+
+All three pass on their own seeds, and none was changed. The first two remedies are in "Try two changes to the budget, each behind a variable", and the next commit takes them out.
+
+**Far readers: the relay is at fault.** On seeds 4, 6 and 14 of 24, 106 to 131 of 1,500 reads are refused when the store becomes 200 ms slower. On seed 4 the budget is at its least from the first cut, so the later cuts change nothing. The experiment still waits for three of them and for 2.5 s, and a read waits only 3 s.
+If it is judged after two cuts, when the budget is at its least and gets are late, all 24 seeds pass, and so do the other tests of full links and slow relays. That came too late for the release, and has met neither the simulation nor real sockets. It is worth putting back.
+
+**Transactions on a full link: the backlog outlasts the test's pause.** On seed 5 of 24, 3 of 13 new commits take 1.05 to 1.24 s, where the limit is 1. Twice the best rate for 20 s takes at least 27 s to clear at a quarter of it, and the test looks after 30.
+On that seed the backlog is still going, with half a megabyte in progress on a link of 1 MB a second, so a new commit first waits half a second. With a share of 0.35 for the backlog, all 24 seeds pass. But appends to one table then keep only 36 of 45 a second on one seed of three, and fail their test.
+
+**Readers who fill a link.** On seed 14, of 7 to 14, 12 of 1,000 commits take over 3 s, with the first remedy or without. Why was not found.
+
 ## The coordinator's turns
 
 They remain, since they bound the work of ordering transactions and not bytes. Two faults of theirs were mended.
