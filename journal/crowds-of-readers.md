@@ -72,7 +72,7 @@ A pin's label and its tables' own logs would nearly do, since a name goes last. 
 
 ## Where it meets other features
 
-A passed head is the table's relay's own report, and passed commits are its own replies. So most features meet nothing new. Two relays in three send readers on in every seed of the simulation, and every other one does in the black-box check, where that runs with vouchers. No counter there shows that it happened.
+A passed head is the table's relay's own report, and passed commits are its own replies. So most features meet nothing new. Two relays in three send readers on in every seed of the simulation, and every other one does in the black-box check, where that runs with vouchers. In `check-passing` all do, and their counters must show it. [A hunt](reviews/passed-reads-and-openings.md) found no wrong answer.
 
 | With | | Tested by |
 |---|---|---|

@@ -79,4 +79,5 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [Aborting only the attempts that are stuck](stuck-attempts.md)
 - [Views, replaces and namespaces](views-and-replace.md)
 - [Opening a table beside a claim, and reads that are passed on](opening-beside-a-claim.md)
+- [Reads that are passed on, and openings beside a claim, again](passed-reads-and-openings.md)
 - [Views in the connectors, long paths, and first rows](views-paths-and-first-rows.md)
