@@ -73,3 +73,32 @@ In each, most plans took over 15 s or never ended. I had expected a quicker read
 - In the last run the maintainer gave up its keys after 31 s, and no commit that was due after 25 s was saved. The cause was not traced. One suspect is that a maintainer which joins a crew claims no shard until it has a seat, and so drops them all if it sees another's resolve.
 
 Whether a maintainer that already has the keys keeps up with this rate is not known, since every run began with none.
+
+## Being behind must add no work
+
+Two more causes were found by reading. Each has a test that counts work, and **neither mends `tenfold-changes`.**
+
+| Cause | Change | Its own gain, in simulated time |
+|---|---|---|
+| The suspect was guilty. A maintainer that was behind joined a crew, and claimed nothing in its first round there. One resolve by a writer or by hand then cost it every key | It gives up a shard only if it has seen that in another's seat | After such a resolve it read all ten files of the test's table again, on four seeds of four. Now it reads none |
+| At an overloaded relay, resolves and the reservations that throttle waited among the writers' commits. If the resolver's reservation lapses meanwhile, writers begin to resolve | They go first, as work that has begun does | With 5,800 commits waiting, 1,664 and 1,960 were saved ahead of a reservation, on two seeds. Now 251 are |
+
+It is not known that the first caused the loss of the keys above. None of the runs below lost them, even without the change.
+
+These alternated, for 45 s each on 32 quiet cores, with both changes or neither. There was time for only two pairs. Every commit was saved, and no answer was wrong.
+
+| | Commits: p50, p99 in s | Most unresolved keys | Resolves | Reading the keys | Following the log from there | First resolve, with both | The store's put, p99 in ms |
+|---|---|--:|--:|--:|---|--:|--:|
+| Before | 2.8, 8.4 | 9.2 million | 12 | 3.1 s | 11,697 commits in 4.0 s | 11.8 s | 466 |
+| After | 1.0, 9.2 | 6.2 million | 27 | 2.5 s | 5,024 in 2.0 s | 6.9 s | 673 |
+| Before | 0.5, 3.8 | 4.8 million | 32 | 3.1 s | 13,025 in 2.2 s | 6.7 s | 636 |
+| After | 1.6, 9.6 | 4.9 million | 24 | 2.0 s | 3,013 in 0.8 s | 5.5 s | 1,031 |
+
+So no gain is shown. The p99 was higher in both pairs, as was the store's own, and the old build's differed twofold between its runs. In three runs of the four, most reads were refused or did not end. The changes stay for what their tests show.
+
+**The first resolve is late for three reasons of about equal weight:** reading the keys, following the log, and 1.4 to 4.7 s of looking at the table and committing.
+With 24 to 29 cores busy, the resolver followed 2,500 to 5,900 commits a second, and the stream has 3,000. So it hardly gains on the stream, and later resolves still have one to three million keys each.
+
+I first guessed that a follower which is behind makes one get for each commit's file. It does not: files that share an object share a request.
+From reading, one that is over 4,096 commits behind, which here is 1.4 s, leaves the relay, and then reads some segments three times: for the head, to check its place, and for the commits. That was not measured.
+Following the log while the keys are read would take one of the three parts off the first resolve. It was not built, since the keys of changes would have to wait in memory until the map is whole, and it would not make the following quicker.

@@ -75,6 +75,7 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [Closings, staged rows and overload, under faults](closings-staging-and-overload.md)
 - [Grants, by users of the catalog](grants.md)
 - [Sharded resolves](sharded-resolves.md)
+- [Resolvers on millions of rows](resolvers-on-large-tables.md)
 - [Exports, and the check of a bucket](export-and-check-bucket.md)
 - [Aborting only the attempts that are stuck](stuck-attempts.md)
 - [Views, replaces and namespaces](views-and-replace.md)

@@ -63,3 +63,5 @@ Under faults, the judge of open parts still does not ask which fault explains a 
 | `positions.rs` | The test that damages one value now asks for Snappy, as it looks for that value's bytes. A second reader found its assertions unchanged. Nothing bounds one row's cost under zstd |
 | `hindsight.rs`, `scenarios/transactions.rs`, `test_check_bucket.py`, `ColumnsTest.java`, `test_spark.py` | A second reader found them as strict. The last two demanded that a replace is refused, and now demand its columns and rows |
 | `test_an_outage_of_the_token_service_stops_no_request_while_the_token_is_valid` | On a busy machine its first key was the third that the service had made, as two answers came late. It now demands that the first key in use, whichever that is, serves through the outage. That has had no second reader |
+| The simulation's `actors/by_key.rs` | A second reader found it as strict, and no check was removed. Its background resolver now takes all shards in a third of its turns, but rivals and the last resolve always do, and two more branches must be met. Its mutants were not run again for this |
+| `test_beside_a_relay.py` | A second reader found it as strict. The two tests that left it when it moved are there again, or in `test_erasure_beside_a_relay.py`. That of failing puts has a timeout of 20 s, not 6, and no longer excuses its first commit. The control of the test of vouchers passed if its count was missing or was 2, and now demands exactly 0 |

@@ -19,7 +19,7 @@ Nothing in the product. One run had four mismatches, because the model's digest 
 
 Every run shared its table, and no call hung.
 
-**Not tried:** the resolver's changes after `a8c1205c`, from "Take a batch of changes out of a resolver's map together" on. Nor were tables of millions of rows, a replace that changes the key, a damaged temporary file, keys that are not integers, the JVM's connectors, or wrong clocks.
+**Not tried:** the resolver's changes after `a8c1205c`, from "Take a batch of changes out of a resolver's map together" on. Nor were tables of millions of rows, a replace that changes the key, a damaged temporary file, keys that are not integers, the JVM's connectors, or wrong clocks. [A later hunt](resolvers-on-large-tables.md) took up all but the last two.
 
 ## The benchmark's void run
 
