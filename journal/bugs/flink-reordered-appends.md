@@ -30,4 +30,4 @@ Queries that end ask for the same, in batch mode too. There an aggregate has no 
 
 **Test.** `AppendOrderTest`, and `splits_give_rows_oldest_first_however_they_are_stored` in `tables/splits.rs`.
 
-**Cost.** One subtask reads a copy that all used to share, and a sorted table spills whole. That was not timed. `unordered-rows` gives the old plan back.
+**Cost.** One subtask reads a copy that all used to share, and a sorted table spills whole. Five million rows of two integers, sorted by the other, took 2.7 and 2.1 s of processor time to read in order, against 0.6 and 0.2 s as stored, in a build with light optimisation. No whole job was timed. `unordered-rows` gives the old plan back.
