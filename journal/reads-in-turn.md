@@ -12,4 +12,7 @@ A transaction has shown the rows of one table, which has changed since, and now 
 A look that ends before the first read has every commit that was acknowledged before the transaction. So any later version of that table is fresh enough, whatever the clocks say, and one can be chosen to fit.
 SQL's statements already did this for the tables that they name. The likely tables are those that the transaction has opened, and the last eight that its handle used. So a second try of up to eight tables finds them all.
 
+At first each of those looks was given up after two seconds or an error, since the table might never be read. The outside black-box check then had a job refused that had opened its tables first, as the manual tells it to: its first read had met 403s.
+So the first read now waits for every table that was opened, and fails if the store does. Only the handle's guesses are still given up.
+
 Only rows that were shown can mislead a program. An update of one table and a delete in another pass nothing between them, and are left to the rules of conflicts.

@@ -38,10 +38,12 @@ struct InTurn {
 }
 
 impl InTurn {
-    /// The tables that it may go on to read. There are none if the handle knows only its one table.
-    fn likely(&self, lake: &Lake) -> BTreeSet<TableId> {
-        let all = &self.joined | &lake.recent().all();
-        if all.len() == 1 && all == self.joined { BTreeSet::new() } else { all }
+    /// The tables that it may go on to read: its own, and those that its handle used last.
+    /// There are none if the handle knows only its one table.
+    fn likely(&self, lake: &Lake) -> (BTreeSet<TableId>, BTreeSet<TableId>) {
+        let recent = &lake.recent().all() - &self.joined;
+        let is_alone = self.joined.len() == 1 && recent.is_empty();
+        if is_alone { Default::default() } else { (self.joined.clone(), recent) }
     }
 }
 
@@ -64,7 +66,8 @@ impl SharedCut {
     pub async fn get_for(&self, lake: &Lake, names: &[String]) -> Result<&Cut> {
         let cut = self.cut.get_or_try_init(|| {
             let likely = self.in_turn.as_ref().map(|it| it.lock().likely(lake));
-            Box::pin(lake.logs().cut_for(names, likely.unwrap_or_default()))
+            let (opened, recent) = likely.unwrap_or_default();
+            Box::pin(lake.logs().cut_for(names, opened, recent))
         });
         lake.logs().objects().in_time_at(LogId::Lake, cut).await
     }

@@ -201,3 +201,27 @@ fn a_change_of_columns_that_has_only_just_returned_refuses_one_transaction_and_n
     let refused = Vec::from_iter(runs.iter().filter(|(_, saved)| saved.is_err()));
     assert!(refused.is_empty(), "{refused:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_table_that_was_opened_first_fits_the_first_read_though_its_log_is_slow_or_refused() {
+    for fault in [Fault::Stall(Duration::from_secs(3)), Fault::Rejected] {
+        let world = World::new(1);
+        let rivals = [world.table("a", &[&[(1, 1)]]).await, world.table("b", &[&[(2, 1)]]).await];
+        let transaction = world.lake().transaction(Isolation::default());
+        let a = transaction.table("a").await.unwrap();
+        let b = transaction.table("b").await.unwrap();
+        let home = rivals[1].id().to_string();
+        world.bucket.script(move |_, key| key.contains(&home).then_some(fault));
+        let first = a.view().await;
+        world.bucket.script(|_, _| None);
+        assert!(matches!(first, Ok(_) | Err(Error::Denied(_))), "{first:?}");
+        assert_eq!(pairs(&a.scan(None, None).await.unwrap()).await, [(1, 1)]);
+
+        sleep(Duration::from_secs(1)).await;
+        for rival in &rivals {
+            rival.append(rows(&[(3, 3)])).await.unwrap();
+        }
+        assert_eq!(pairs(&b.scan(None, None).await.unwrap()).await, [(2, 1)], "{fault:?}");
+        transaction.commit().await.unwrap();
+    }
+}

@@ -35,19 +35,30 @@ fn order_of(mark: Mark) -> (Time, Position) {
 
 impl Logs {
     /// A cut in which [`Cut::views_together`] can always make these tables fit each other, and
-    /// also those that are `likely` to be read.
-    pub async fn cut_for(&self, names: &[String], likely: BTreeSet<TableId>) -> Result<Cut> {
+    /// those that are `opened`. So it can those that are `likely` to be read, if their logs answer soon.
+    pub async fn cut_for(
+        &self,
+        names: &[String],
+        opened: BTreeSet<TableId>,
+        likely: BTreeSet<TableId>,
+    ) -> Result<Cut> {
         // Whoever goes on to read a table meets its error there.
         let named = join_all(names.iter().map(async |name| {
             self.view_named(name, Target::Latest).await.ok().map(|it| (it.table, it.mark))
         }));
-        let likely = join_all(likely.into_iter().map(async |table| {
-            let head = timeout(LIKELY_PATIENCE, self.glance(&self.log(table))).await.ok()?.ok()?;
-            Some((table, head.state.table.mark))
-        }));
-        let (named, likely) = futures::join!(named, likely);
+        let look = async |table: TableId| match self.glance(&self.log(table)).await {
+            Ok(head) => Ok(Some((table, head.state.table.mark))),
+            // These may pass, and the table would then be read as one that was opened late.
+            Err(error @ (Error::Unavailable(_) | Error::Denied(_))) => Err(error),
+            Err(_) => Ok(None),
+        };
+        let briefly = async |table| timeout(LIKELY_PATIENCE, look(table)).await.ok()?.ok()?;
+        let likely = join_all(likely.into_iter().map(briefly));
+        let opened = try_join_all(opened.into_iter().map(look));
+        let (named, opened, likely) = futures::join!(named, opened, likely);
+        let opened = opened?;
         let mut cut = self.cut_naming(names.to_vec()).await?;
-        for (table, mark) in named.into_iter().chain(likely).flatten() {
+        for (table, mark) in named.into_iter().chain(opened).chain(likely).flatten() {
             cut.known = cut.known.max(mark.time);
             cut.covered.insert(table, mark);
         }
