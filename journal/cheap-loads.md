@@ -34,6 +34,7 @@ Spark overwrites a partition only if no file has rows of another, so its bundles
 A history that every server shares costs a get before each build, nine to thirteen puts, and two more rounds after them. Only Spark and PyIceberg use it. The others get a mirror that says nothing of what lay between its versions: four puts in one round.
 
 We had guessed that nothing depended on the two being one. Twelve tests did, as they read by PyIceberg a version that DuckDB had loaded. So a brief build also adds to the history of a calm table, in the background.
+An outside case of the previous release then failed where the brief load came first, before there was a history. So a new history of a calm table begins with the version that was last shown briefly.
 
 ## Trino without notes
 

@@ -341,3 +341,12 @@ def test_an_engine_reads_an_imported_file_that_was_rewritten_since_its_load(cata
     engine = catalog.load("t")
     pq.write_table(rows(7, 8, 9), tmp_path / "old/0.parquet", compression="none")
     assert engine.scan().to_arrow()["id"].to_pylist() == [7, 8, 9]
+
+
+def test_a_version_that_only_duckdb_has_loaded_begins_the_history(catalog):
+    table = catalog.lake.create_table("t", SCHEMA)
+    table.append(rows(1, 2))
+    catalog.duckdb().sql("SELECT id FROM lake.default.t").fetchall()
+    table.delete("id = 2")
+    engine = catalog.load("t")
+    assert (ids(engine.scan()), ids(engine.scan(snapshot_id=1))) == ([1], [1, 2])

@@ -70,6 +70,13 @@ impl Briefs {
         found.filter(|served| served.mirror.day >= today(table))
     }
 
+    /// The latest version that was shown briefly, if it is a few commits older than this one.
+    pub(super) fn just_before(&self, view: &TableView) -> Option<TableView> {
+        let earlier = view.version().saturating_sub(CALM_COMMITS).max(1)..view.version();
+        let shown = |version| self.recent(view.table(), version);
+        earlier.rev().find_map(shown).map(|served| served.view)
+    }
+
     fn remember(&self, served: Served) -> Served {
         self.recent.lock().put((served.view.table().id(), served.version()), served.clone());
         served

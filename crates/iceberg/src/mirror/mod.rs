@@ -324,7 +324,14 @@ impl Mirrors {
         // Another server may have moved on, and its snapshots belong in the history too.
         let (found, _) =
             futures::join!(newer(table, slot.clone(), day), objects.prepare_to_write());
-        let served = match found? {
+        let found = match (found?, self.briefs.just_before(needed)) {
+            // The version that other engines were shown last begins the history, unless it has gone.
+            (None, Some(shown)) => {
+                self.build(Lineage::FromCreation, shown, day, "latest").await.ok()
+            }
+            (found, _) => found,
+        };
+        let served = match found {
             Some(served) if suffices(&served) => served,
             previous => {
                 // After a wait, the newest version also serves all who are waiting behind.
