@@ -13,7 +13,8 @@ All of these are fixed, and each has a test.
 | **A condition compared a column with itself,** so a delete could take every row | The planner passed over the first parts of any path that the earlier fix did not know: `eu.t.id` for the table `s.eu.t`, `"s.eu".t.id`, `a.t.id` for `FROM "a.t"`, and `default.t.id` beside an alias `t` |
 | **A view of ours put values under other names** after a replace | By a list of names with no `*`, as in `FROM s AS z (x, y)`; by a `*` at `TIMESTAMP AS OF now()`; and by `unnest` of a struct, which a view may no longer have |
 | **A view of ours gave every row** after a rename | A column that a `*` in a subquery had lost was taken from the outer query |
-| **A view of Spark's did the same** after a replace, or repeated rows under `DISTINCT` | Spark binds a `*` again at each read. It also casts a struct by its fields' places, which is now refused |
+| **So did a bare name in a subquery,** and a new column could take one from the outer query | DuckDB gives the same rows. The view is now refused |
+| **A view of Spark's put values under other names** after a replace, or repeated rows under `DISTINCT` | Spark binds a `*` again at each read. It also casts a struct by its fields' places, which is now refused |
 | **Spark swapped the columns of a view that Python had replaced** | The property with the old text's names was kept |
 | Spark dropped the options of a read of a view, but for those of time travel | They are refused |
 | Spark saved a view that read itself in a scalar subquery, and then overflowed its stack | It is refused |
@@ -21,11 +22,12 @@ All of these are fixed, and each has a test.
 
 The first two have one cause. The first fix had listed the paths that it knew to be dangerous. Now the planner is shown no path in which it could take a first part for a namespace.
 
+To hold a subquery's tables to the columns that its text mentions would change what a `NATURAL` join means. So a property lists which of its bare names each had, and a read only compares. That can refuse a view whose name would have kept its meaning.
+
 For Spark, a digest of the columns that each union and list of names had met was considered. It would have refused harmless views and missed `array(*)`. So a `*` is held as in our SQL, by a rule that learns which view it is in from a setting that only the view has.
 
 ## Left open
 
-- A bare name in a view's subquery is bound again at each read, so after a rename it can mean the outer query's column. DuckDB gives the same rows. To hold such a table to the columns that the text mentions would change what a `NATURAL` join means, so that was not built.
 - Spark binds again a `*` in a view that another program saved, one over a struct, and one over `IDENTIFIER(...)`. The first is from reading.
 - Spark calls a lake's view `spark_catalog.default.v`, so from reading `lake.default.v.id` names no column.
 - A tuple that begins with `o.customer.id` is now refused if a table is called `customer`.

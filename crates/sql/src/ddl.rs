@@ -16,8 +16,8 @@ use crate::relations::lake_name;
 use crate::stack::with_room;
 use crate::stars::{self, Stars};
 use crate::tables::{Scope, Wanted, quoted};
-use crate::views::{Views, resolved};
-use crate::{invalid, refuse, unsupported};
+use crate::views::{Views, note, resolved};
+use crate::{bare, invalid, refuse, unsupported};
 
 #[derive(Debug)]
 pub enum Ddl {
@@ -90,12 +90,17 @@ impl NewView {
         let plan = engine.plan(query).await?;
         with_room(|| stars::refuse_spread_structs(&plan))?;
         let schema = json_as_text(engine.answer(plan)?.schema());
+        let bare =
+            bare::find(resolved(&self.name, &self.text, &namespace)?, &views, engine).await?;
+        let bare = (!bare.is_empty()).then(|| note(&self.text, serde_json::json!(bare)));
         let texts = [(OWN_DIALECT.to_owned(), self.text)].into_iter().chain(self.others).collect();
         let query = SqlView { texts, catalog: None, namespace };
         let given = |options: &mut TableOptions| {
             self.settings.iter().for_each(|it| it.apply(options));
-            options.properties.remove(stars::PROPERTY);
-            options.properties.extend(stars.clone().map(|it| (stars::PROPERTY.to_owned(), it)));
+            for (property, meant) in [(stars::PROPERTY, &stars), (bare::PROPERTY, &bare)] {
+                options.properties.remove(property);
+                options.properties.extend(meant.clone().map(|it| (property.to_owned(), it)));
+            }
         };
         match lake.save_view(&self.name, (&schema, &query), given, self.may_replace).await {
             Err(Error::AlreadyExists(_)) if self.if_absent => Ok(()),

@@ -10,6 +10,7 @@ mod alter;
 mod ambiguity;
 mod answer;
 mod apart;
+mod bare;
 mod change;
 mod claims;
 mod correlated;

@@ -15,13 +15,12 @@ use datafusion::sql::sqlparser::ast::{
 };
 use ledgerline::{Error, Lake, NamedView, Result};
 use ledgerline_expr::walk;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::engine::{Engine, template};
 use crate::information::Subject;
 use crate::relations::lake_name;
 use crate::tables::{Scope, alias_of, at_time, quoted};
-use crate::views::look_up;
+use crate::views::{look_up, note, noted};
 use crate::{failed, invalid};
 
 pub const PROPERTY: &str = "sql.starred-columns";
@@ -68,16 +67,13 @@ impl Stars {
         Ok(Self(found))
     }
 
-    /// It names its text, since an engine may replace that and keep the properties.
     pub fn to_property(&self, text: &str) -> Option<String> {
-        let property = serde_json::json!([xxh3_64(text.as_bytes()), self.0]);
-        (!self.0.is_empty()).then(|| property.to_string())
+        (!self.0.is_empty()).then(|| note(text, serde_json::json!(self.0)))
     }
 
     pub fn of(view: &NamedView, text: &str) -> Self {
-        let property = view.definition().properties.get(PROPERTY);
-        let saved = property.and_then(|it| serde_json::from_str::<(u64, _)>(it).ok());
-        Self(saved.filter(|it| it.0 == xxh3_64(text.as_bytes())).unwrap_or_default().1)
+        let saved = noted(view, PROPERTY, text).and_then(|it| serde_json::from_value(it).ok());
+        Self(saved.unwrap_or_default())
     }
 
     /// Shows each `*` only those columns, in that order.

@@ -9,6 +9,8 @@ use futures::future::{BoxFuture, try_join_all};
 use ledgerline::{Error, Lake, NamedView, Reason, Result, Target};
 use ledgerline_expr::language::check_size;
 use ledgerline_format::OWN_DIALECT;
+use serde_json::{Value, json};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::engine::Engine;
 use crate::relations::{each_table, lake_name, resolve, set_apart};
@@ -16,7 +18,7 @@ use crate::stack::MOST_CONNECTIVES;
 use crate::stars::{self, Stars};
 use crate::statement::parse_query;
 use crate::tables::{Scope, Wanted, alias_of};
-use crate::{invalid, unsupported};
+use crate::{bare, invalid, unsupported};
 
 const DEEPEST: usize = 32;
 
@@ -49,7 +51,7 @@ impl Views {
         finder.views.put_in(sql, &names).map(|()| finder.views)
     }
 
-    fn put_in(&self, sql: &mut impl VisitMut, names: &BTreeSet<String>) -> Result<()> {
+    pub fn put_in(&self, sql: &mut impl VisitMut, names: &BTreeSet<String>) -> Result<()> {
         each_table(sql, |factor| {
             let TableFactor::Table { name, alias, version, .. } = factor else { return Ok(()) };
             let name = lake_name(name)?;
@@ -76,14 +78,29 @@ impl Views {
     pub async fn check(&self, lake: &Lake, scope: &Scope, engine: &Engine) -> Result<()> {
         self.check_unchanged(lake, scope).await?;
         // Within an expression, a column that a view has lost might be taken for one of the outer query's.
-        for (name, Expanded { query, .. }) in &self.found {
+        for (name, Expanded { view, query }) in &self.found {
             let mut alone = ast::Statement::Query(query.clone());
             Wanted::by(&mut alone)?;
-            engine.plan(alone).await.map_err(|error| {
-                invalid(format!("the view {name:?} no longer fits what it reads: {error}"))
-            })?;
+            let unfit =
+                |error| invalid(format!("the view {name:?} no longer fits what it reads: {error}"));
+            engine.plan(alone).await.map_err(unfit)?;
+            self.check_bare_names(view, engine).await.map_err(unfit)?;
         }
         Ok(())
+    }
+
+    async fn check_bare_names(&self, view: &NamedView, engine: &Engine) -> Result<()> {
+        let text = view.query().text(view.name(), OWN_DIALECT)?;
+        let saved = noted(view, bare::PROPERTY, text).map(serde_json::from_value::<bare::Columns>);
+        let Some(Ok(saved)) = saved else { return Ok(()) };
+        let now = bare::find(resolved(view.name(), text, &view.query().namespace)?, self, engine);
+        let now = now.await?;
+        match saved.iter().zip(&now).find_map(|(then, now)| then.symmetric_difference(now).next()) {
+            Some(name) => Err(invalid(format!(
+                "a table of one of its subqueries has lost or gained the column {name:?}"
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// If none has changed, they are of one snapshot with all that was read since they were found.
@@ -101,6 +118,18 @@ impl Views {
         };
         try_join_all(Vec::from_iter(self.found.iter().map(check))).await.map(drop)
     }
+}
+
+/// A property on what a view's text meant. It names that, since an engine may replace it and keep the properties.
+pub fn note(text: &str, meant: Value) -> String {
+    json!([xxh3_64(text.as_bytes()), meant]).to_string()
+}
+
+/// What such a property says, if it is of this text.
+pub fn noted(view: &NamedView, property: &str, text: &str) -> Option<Value> {
+    let saved = view.definition().properties.get(property)?;
+    let (of, meant) = serde_json::from_str::<(u64, Value)>(saved).ok()?;
+    (of == xxh3_64(text.as_bytes())).then_some(meant)
 }
 
 /// The view with this name, if that is a view's.

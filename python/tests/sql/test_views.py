@@ -362,6 +362,35 @@ def test_a_column_that_a_star_has_lost_is_not_taken_from_the_outer_query(lake: l
         lake.sql("SELECT * FROM w")
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id FROM t WHERE EXISTS (SELECT 1 FROM s WHERE id * 10 = kg)",
+        "SELECT id FROM t WHERE EXISTS (SELECT 1 FROM a.inner WHERE id * 10 = kg)",
+        "SELECT id FROM t WHERE (SELECT count(*) FROM s WHERE id * 10 = kg) > 0",
+        "SELECT t.id FROM t, LATERAL (SELECT n FROM s WHERE id * 10 = kg) AS z",
+        """WITH one AS (SELECT 1 AS k) SELECT id FROM t WHERE EXISTS (
+            SELECT 1 FROM one, s TIMESTAMP AS OF now() WHERE id * 10 = kg)""",
+    ],
+)
+def test_a_bare_name_does_not_pass_between_a_subquery_and_the_outer_query(
+    lake: ll.Lake, query: str
+) -> None:
+    def change(columns: str) -> None:
+        lake.sql(f"""CREATE OR REPLACE TABLE s AS SELECT {columns};
+            CREATE OR REPLACE VIEW a.inner AS SELECT * FROM s""")
+
+    change("2 AS id, 0 AS n")
+    lake.sql(f"CREATE VIEW w AS {query}; CREATE VIEW x AS SELECT * FROM w")
+    for columns in "2 AS other, 0 AS n", "2 AS id, 0 AS n, 20 AS kg":
+        change(columns)
+        for statement in "SELECT * FROM w", "DELETE FROM t WHERE id IN (SELECT id FROM x)":
+            with pytest.raises(ll.InvalidInputError, match="no longer fits"):
+                lake.sql(statement)
+    change("'oslo' AS depot, 0 AS n, 2 AS id")
+    assert found(lake, "SELECT * FROM x") == [(2,)]
+
+
 def test_a_star_means_the_columns_that_it_meant(lake: ll.Lake) -> None:
     lake.sql("""CREATE TABLE s AS SELECT 1 AS a, 2 AS b; CREATE TABLE r AS SELECT * FROM s;
         CREATE VIEW named (x, y) AS SELECT * FROM s;
