@@ -2,7 +2,8 @@
 
 Each record names the builds that it measured. [Performance](../../docs/performance.md) has today's figures.
 
-- [first-calls.md](first-calls.md): today's figures of the main job, their floors and their bills.
+- [release-0.4.0.md](release-0.4.0.md): every timing of this release, in turn with the previous one.
+- [first-calls.md](first-calls.md): short runs of the main job before this release, with their floors and bills.
 - [open-parts.md](open-parts.md): the previous release, in turn with 0.1.0.
 - [sessions.md](sessions.md): the main job with framed connections and relayed reads, beside the build before.
 - [one-put.md](one-put.md): the main job as thin clients, carried files and receipts came in, and then beside 0.1.0.

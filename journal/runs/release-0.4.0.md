@@ -1,0 +1,100 @@
+# Release 0.4.0, beside 0.3.0
+
+These are all the timings that were made for the release. [Performance](../../docs/performance.md) sums them up.
+Each section had a new virtual machine of 32 AMD EPYC cores, which ran nothing else, and release builds. 0.3.0 is `e26faa0a`, with its own harness. Where there are two builds, they ran alternately.
+Waits are in ms, and figures with commas between are the runs in order. *The host's wait* is how many seconds the machine's cores waited for their host, in all the runs of one round. No run was void.
+
+## The main job
+
+0.4.0 is `ff261e03`. Each is `bench/series "NAME --duration 30 --set history.commits=50000 --set drain_s=5"`.
+The host's wait was 6, 1 and 3 s for 0.3.0, and 50, 3 and 23 for 0.4.0. *Own* is one run with `--set commit.own_credentials=true`, in the third round.
+
+| | | Appends' p50 | p99 | p99.9 | Longest | Warm p99 | First commits | $ a million |
+|---|---|---|---|---|---|---|---|---|
+| `storm` | 0.3.0 | 51, 52, 52 | 348, 324, 343 | 487, 398, 483 | 526, 453, 561 | 103, 112, 110 | 490, 414, 501 | 3.81, 3.82, 3.75 |
+| | 0.4.0 | 52, 52, 52 | 121, 117, 134 | 178, 167, 190 | 202, 218, 229 | 112, 106, 112 | 155, 186, 185 | 2.94, 2.94, 3.00 |
+| | Own | 53 | 144 | 192 | 231 | 109 | 200 | 3.34 |
+| `corvid` | 0.3.0 | 78, 76, 77 | 437, 386, 412 | 564, 492, 579 | 666, 594, 646 | 257, 142, 135 | 489, 459, 499 | 14.9, 14.8, 15.0 |
+| | 0.4.0 | 64, 64, 63 | 185, 169, 194 | 336, 222, 476 | 400, 251, 518 | 147, 145, 161 | 236, 232, 243 | 10.9, 10.6, 10.9 |
+| | Own | 72 | 196 | 237 | 254 | 129 | 266 | 13.9 |
+| `tenfold-lake` | 0.3.0 | 3,524, 794, 613 | Never, 3,368, 2,622 | Never, 3,898, 3,048 | Never, 4,912, 3,493 | Never, 3,331, 2,632 | Never, 3,572, 2,649 | 8.07, 7.90, 7.71 |
+| | 0.4.0 | 159, 132, 140 | 2,192, 1,595, 1,167 | 2,829, 2,059, 1,436 | 4,228, 3,606, 1,916 | 2,284, 1,682, 1,223 | 2,143, 1,613, 1,065 | 3.88, 4.13, 4.11 |
+| | Own | 158 | 500 | 628 | 824 | 483 | 664 | 7.78 |
+
+| p99 | | Worst table | Worst 5 s | Transactions | First reads | Latest reads | Old reads | A new process's read | The store's put | Cores |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `storm` | 0.3.0 | | 129, 115, 145 | | | | | 417, 349, 366 | 183, 138, 126 | 2 |
+| | 0.4.0 | | 129, 112, 112 | | | | | 239, 219, 225 | 165, 180, 164 | 2 |
+| | Own | | 111 | | | | | 264 | 186 | 2 |
+| `corvid` | 0.3.0 | 458, 391, 555 | 548, 385, 391 | 584, 547, 609 | 439, 407, 425 | 152, 136, 263 | 106, 114, 374 | 417, 362, 397 | 152, 187, 156 | 5 to 6 |
+| | 0.4.0 | 202, 175, 245 | 316, 177, 166 | 338, 280, 276 | 225, 214, 222 | 121, 127, 124 | 111, 99, 121 | 299, 287, 225 | 155, 186, 194 | 4 to 5 |
+| | Own | 221 | 180 | 346 | 240 | 124 | 110 | 258 | 176 | 5 |
+| `tenfold-lake` | 0.3.0 | Never, 3,896, 3,079 | Never, 3,802, 2,918 | Never, 4,271, 3,104 | Never, never, 5,267 | Never, 5,601, 2,775 | Never, 4,007, 1,969 | 7,491, 2,865, 1,024 | 346, 406, 244 | 29 |
+| | 0.4.0 | 2,412, 1,765, 1,373 | 2,642, 1,922, 1,402 | 3,219, 2,623, 1,823 | 3,132, 1,915, 617 | 3,110, 2,097, 790 | 2,967, 2,053, 614 | 2,039, 1,709, 282 | 477, 423, 356 | 23 to 24 |
+| | Own | 531 | 495 | 898 | 387 | 223 | 167 | 353 | 151 | 25 |
+
+0.3.0's first `tenfold-lake` left 8,158 commits unsaved. Every other run saved all. Cleanup expired or deleted nothing in three of 0.4.0's eight runs of `storm` and `corvid`, and in two of 0.3.0's six, since its period is as long as these runs.
+
+**`tenfold-lake` is far slower over its full 30 s than in [the runs of 15 s](first-calls.md),** where its p99 was 307 and 348. Its worst seconds come after the start, and the store's own puts were then slower than their profile.
+
+Earlier, three alternate runs of 8 s took appends' p99 from `6b38455c` to `a32d8187`. The third pair ran on a busy host.
+
+| | `6b38455c` | `a32d8187` |
+|---|---|---|
+| `storm` | 166 to 186 | 136 to 160 |
+| `corvid` | 185 to 214 | 165 to 191 |
+| `tenfold-lake` | 549, 407, a collapse | 374, 374, 689 |
+
+## Overload, failover and a quiet table
+
+0.4.0 is `b587111c`. Each is `bench/series "NAME --duration N --set history.commits=20000 --set drain_s=3"`, but `quiet` has only `--duration`. The host's wait was 1 to 3 s in each round.
+
+| | N | | 0.3.0 | 0.4.0 |
+|---|--:|---|---|---|
+| `overload-writers` | 32 | Saved a second, of 2,625 | 1,568, 1,647, 1,617 | 1,867, 1,896, 1,994 |
+| | | Unsaved at the end. None was refused | 28,988, 26,113, 27,055 | 18,167, 17,365, 14,196 |
+| | | Shortfall in the surge, in % | 17, 19, 13 | 4, 0, 0 |
+| | | Appends' p50. No run recovered | 11,605, 10,626, 10,811 | 7,706, 7,043, 5,700 |
+| `overload-readers` | 32 | Appends' p99 | 387 | 162, 172, 170 |
+| | | First reads' p99 | 374 | 218, 226, 219 |
+| | | Reads' recovery in seconds, with no shortfall | 0.35 | 0.20, 0.19, 0.15 |
+| `failover` | 25 | Appends' p99 | 447, 425, 433 | 339, 244, 389 |
+| | | Warm appends' | 250, 193, 256 | **338, 247, 446** |
+| | | Transactions' | 578, 567, 606 | 381, 338, **731** |
+| | | The worst kind of read's | 1,171, 422, 1,359 | 315, 316, 316 |
+| | | The gap after a kill, in seconds | 0.18, 0.27, 0.32 | 0.19, 0.22, 0.23 |
+| | | The gap after a freeze | 0.26, 0.19, 0.24 | 0.23, 0.15, 0.19 |
+| `quiet` | 10 | The median of about 20 commits, in puts | 1.54 | 1.51, 1.44, 1.33 |
+
+`overload-writers` begins at 2,000 a second, which is more than its one thread saves, so it cannot recover. `failover` had time for two of its five blows. Its third run of 0.4.0 also missed the limit on the worst 5 s.
+**Warm appends through a failover were slower than 0.3.0's in each pair.** The cause was not sought.
+
+## Restarts of relays
+
+These two runs tried to repeat [the waits of 11 s](../where-the-time-goes.md#the-loss-of-a-zone) on one machine, and did not. The load is lighter than `fleet-tenth`'s, and all of it was saved:
+
+```sh
+ledgerline-bench run fleet-tenth --relays 8 --duration 45 --set history.commits=50000 --set analysts.rate=300 \
+    --set streams.rate=700 --set 'faults=[{at_s=12,for_s=18,restart="relays"}]'
+```
+
+| | The host's wait | Appends' p50 / p99 / longest | Transactions' | Each second's p99, from 5 to 10 s | From 13 to 33 | From 38 |
+|---|--:|---|---|---|---|---|
+| `b587111c` | 385 | 127 / 511 / 1,256 | 408 / 1,848 / 2,440 | 413 to 606 | 638 to 2,194 | 344 to 414 |
+| With "Share searches for forgotten verdicts" and "Stay with a relay whose beacon cannot be read" | 100 | 95 / 288 / 716 | 309 / 894 / 1,315 | 325 to 369 | 360 to 1,076 | 515 to 689 |
+
+The hosts differ too much for these to be a pair. In the second, the waits did not come back down after the restarts.
+
+## Two changes to resolves
+
+These are two pairs of `ledgerline-bench run tenfold-changes --duration 45 --set changes.rest_s=20 --set drain_s=10`, with the maintainer's debug log on. A third was dropped for lack of time.
+The changes let a maintainer keep its keys, and let resolves pass an overloaded relay's queue. **They show no gain.** All commits were saved, and over 1% of reads never ended in each run.
+
+| | Before | After |
+|---|---|---|
+| Changes' p50 | 2,763, 463 | 996, 1,585 |
+| Their p99 | 8,405, 3,806 | 9,228, 9,626 |
+| The most unresolved keys, in millions | 9.2, 4.8 | 6.2, 4.9 |
+| First reads' p50 | Never, 1,574 | Never, never |
+| The store's put, p99 | 466, 636 | 673, 1,031 |
+| The host's wait | 13, 6 | 5, 3 |
