@@ -82,3 +82,4 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [Opening a table beside a claim, and reads that are passed on](opening-beside-a-claim.md)
 - [Reads that are passed on, and openings beside a claim, again](passed-reads-and-openings.md)
 - [Views in the connectors, long paths, and first rows](views-paths-and-first-rows.md)
+- [Old rows' keys, Flink's order, tombstones and times in a backup](stray-ids-order-and-backups.md)
