@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::fmt;
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::{Hash, Hasher};
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +16,7 @@ use ledgerline_format::{
     Version, admit,
 };
 use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::rules::{Rule, Rules};
 
@@ -33,10 +34,10 @@ impl<T: Serialize> Digested<T> {
 }
 
 fn digest(value: &impl Serialize) -> u64 {
-    let mut hasher = DefaultHasher::new();
+    let mut bytes = Vec::with_capacity(4096);
     #[allow(clippy::expect_used, reason = "values with no encoding would all pass for one state")]
-    rmp_serde::to_vec(value).expect("a state serialises").hash(&mut hasher);
-    hasher.finish()
+    rmp_serde::encode::write(&mut bytes, value).expect("a state serialises");
+    xxh3_64(&bytes)
 }
 
 impl<T> Clone for Digested<T> {
@@ -263,6 +264,11 @@ impl Ledger {
     /// Applies a verdict to a reader's copy.
     pub fn overlaid(&self, verdict: &Verdict) -> Self {
         self.step(&("overlay", verdict), |next| next.state.note(verdict, &mut next.commits))
+    }
+
+    /// Applies the next segment to a reader's copy.
+    pub fn read_on(&self, segment: &Segment) -> Self {
+        self.step(&("read on", segment.id), |next| next.state.apply(segment, &mut next.commits))
     }
 
     /// Notes a verdict in the log.

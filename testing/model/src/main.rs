@@ -6,6 +6,9 @@ use std::time::Instant;
 use clap::Parser;
 use ledgerline_model::{Case, Report, Rule};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Searches models of Ledgerline's protocol for a broken promise.
 #[derive(Parser)]
 struct Args {

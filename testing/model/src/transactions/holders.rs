@@ -212,9 +212,8 @@ impl Transactions {
                 verdict.and_then(|it| entry.place_by(it)) > Some(parent.state.position)
             });
             remarks.reach_if(is_left_out, "an older head does without a committed part");
-            let (mut state, mut commits) = (earlier.state.clone(), earlier.commits.clone());
-            state.apply(segment, &mut commits);
-            remarks.require(Promise::Exact, is_prefix(&commits, &truth.commits));
+            let later = earlier.read_on(segment);
+            remarks.require(Promise::Exact, is_prefix(&later.commits, &truth.commits));
             log = parent;
         }
     }
