@@ -1,8 +1,10 @@
 //! What clients asked for and what they were told.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
+use ledgerline_format::grants::{Grant, GrantEdit, Grantee};
 use ledgerline_format::{
     CommitId, Error, FileId, Mark, Move, NamespaceEdit, Operation, Position, RequestId,
     Reservation, TableId, Time, Token, Version,
@@ -26,6 +28,8 @@ pub struct History {
     /// The write that is to bring each reserved table its first rows and its name.
     pub fillings: BTreeMap<TableId, usize>,
     pub declarings: Vec<Declaring>,
+    pub grantings: Vec<Granting>,
+    pub grants_read: Vec<GrantsRead>,
     pub reads: Vec<Read>,
     pub named_reads: Vec<NamedRead>,
     /// The version that a table had at a time, by a read that said no other could come.
@@ -127,6 +131,24 @@ pub struct Declaring {
     pub edit: NamespaceEdit,
     /// The moment of its answer, and whether that was yes.
     pub answer: Option<(u64, bool)>,
+}
+
+/// One call that grants or revokes.
+#[derive(Debug)]
+pub struct Granting {
+    pub edit: Arc<GrantEdit>,
+    /// The moment of its answer, and whether that was yes.
+    pub answer: Option<(u64, bool)>,
+}
+
+/// The grants in a head of the lake log.
+#[derive(Debug)]
+pub struct GrantsRead {
+    pub began: u64,
+    pub position: Position,
+    pub held: BTreeSet<Grant>,
+    /// Who may read the table of which name.
+    pub readable: BTreeSet<(Grantee, String)>,
 }
 
 pub type Properties = BTreeMap<String, String>;

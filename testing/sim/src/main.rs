@@ -10,13 +10,16 @@ use std::time::Instant;
 use clap::Parser;
 use ledgerline_sim::{Checker, Report, run, run_watched};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs Ledgerline through seeded faults, and checks every promise.
 #[derive(Parser)]
 struct Args {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
-    /// The first seed. Those from 4294967296 add namespaces, CREATE TABLE AS and long lists of files.
+    /// The first seed. Those from 4294967296 add namespaces, grants, CREATE TABLE AS and long lists of files.
     /// Those from 8589934592 add changes by key instead, and from 1099511627776 engines' commits too.
     /// In those from 2199023255552 the store is behind. Those from 4398046511104 aim at rare races.
     /// Those from 35184372088832 have crowds that read through relays.

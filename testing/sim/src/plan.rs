@@ -10,7 +10,7 @@ use ledgerline_relay::Via;
 
 use crate::dice::Dice;
 
-/// Seeds from here on add definers and a padder.
+/// Seeds from here on add definers, granters and a padder.
 pub const FIRST_WIDE_SEED: u64 = 1 << 32;
 /// Seeds from here on add changes by key and their resolvers instead.
 pub const FIRST_KEYED_SEED: u64 = 1 << 33;
@@ -120,6 +120,8 @@ pub struct Plan {
     /// thousands of files at once.
     pub definers: Vec<Via>,
     pub padder: Option<Via>,
+    /// The ways of those that grant and revoke.
+    pub granters: Vec<Via>,
     /// The way of one that only creates, renames, swaps and drops tables, and appends to them.
     pub renamer: Option<Via>,
     /// The ways of those that drop tables and bring them back.
@@ -332,6 +334,7 @@ impl Plan {
             loses_more: aim.is_some(),
             definers: Vec::new(),
             padder: None,
+            granters: Vec::new(),
             renamer: None,
             undroppers: Vec::new(),
             readers: dice.within(1..3),
@@ -369,6 +372,7 @@ impl Plan {
         if is_wide {
             plan.definers = ways(dice.one_of([1, 2, 3]));
             plan.padder = ways(dice.one_of([0, 0, 0, 1])).pop();
+            plan.granters = ways(dice.one_of([0, 2, 3]));
         }
         if is_keyed {
             plan.work.extend(vec![Work::ByKey; dice.one_of([2, 8, 20])]);

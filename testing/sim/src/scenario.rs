@@ -39,6 +39,7 @@ enum Job {
     Redo,
     Restore,
     Define,
+    Grant,
     Pad,
     Rename,
     Undrop,
@@ -78,6 +79,7 @@ pub async fn play(world: &Arc<World>) {
         .chain(plan.redoers.iter().map(|&via| (Role::Writer(via), Job::Redo)))
         .chain(plan.restorer.map(|via| (Role::Writer(via), Job::Restore)))
         .chain(plan.definers.iter().map(|&via| (Role::Writer(via), Job::Define)))
+        .chain(plan.granters.iter().map(|&via| (Role::Writer(via), Job::Grant)))
         .chain(plan.padder.map(|via| (Role::Writer(via), Job::Pad)))
         .chain(plan.renamer.map(|via| (Role::Writer(via), Job::Rename)))
         .chain(plan.undroppers.iter().map(|&via| (Role::Writer(via), Job::Undrop)))
@@ -235,6 +237,7 @@ async fn live(client: &Client, job: Job) {
         Job::Straggle => client.keep_straggling().await,
         Job::Restore => client.keep_restoring().await,
         Job::Define => client.keep_defining().await,
+        Job::Grant => client.keep_granting().await,
         Job::Pad => client.keep_padding().await,
         Job::Rename => client.keep_renaming().await,
         Job::Undrop => client.keep_undropping().await,

@@ -7,6 +7,7 @@ mod crowd;
 mod definer;
 mod draft;
 mod edits;
+mod granter;
 mod laggard;
 mod loser;
 mod merger;

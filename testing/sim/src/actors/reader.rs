@@ -115,6 +115,7 @@ impl Client {
                 (lake.state.position, lake.state.catalog.clone())
             }
         };
+        self.see_grants(read.began, position, &catalog);
         read.lake = Some((position, catalog.names.into_iter().collect()));
         read.namespaces = catalog.namespaces.into_iter().collect();
         self.end_read(read)

@@ -14,7 +14,7 @@ impl Client {
         }
     }
 
-    async fn drop_and_undrop(&self) -> Result<()> {
+    pub(super) async fn drop_and_undrop(&self) -> Result<()> {
         let (dice, writer) = (&self.world.dice, &self.writer);
         let name = dice.one_of(["a", "b"]);
         let table = match self.look_up(name).await? {

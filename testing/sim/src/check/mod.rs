@@ -3,6 +3,7 @@
 mod conflicts;
 mod coverage;
 mod erased;
+mod grants;
 mod kept;
 mod namespaces;
 mod order;
@@ -126,10 +127,13 @@ pub fn all(world: &World) -> Vec<Violation> {
     let findings = [
         (Checker::Saved, writes::saved(&evidence)),
         (Checker::Saved, namespaces::answered(&evidence)),
+        (Checker::Saved, grants::answered(&evidence)),
+        (Checker::Exact, grants::exact(&evidence)),
         (Checker::Exact, reads::exact(&evidence)),
         (Checker::Exact, subscribers::exact(&evidence)),
         (Checker::Exact, namespaces::read(&evidence)),
         (Checker::Conflicts, namespaces::swapped(&evidence)),
+        (Checker::Conflicts, grants::none_returns(&evidence)),
         (Checker::Conflicts, conflicts::commits(&evidence)),
         (Checker::Conflicts, statements::at_their_own_versions(&evidence)),
         (Checker::Conflicts, conflicts::names(&evidence)),
@@ -137,6 +141,7 @@ pub fn all(world: &World) -> Vec<Violation> {
         (Checker::AllOrNone, reads::all_or_none(&evidence)),
         (Checker::Fresh, reads::fresh(&evidence)),
         (Checker::Fresh, reads::fresh_names(&evidence)),
+        (Checker::Fresh, grants::fresh(&evidence)),
         (Checker::Kept, kept::files(&evidence, &past)),
         (Checker::Kept, kept::versions(&evidence)),
         (Checker::Kept, kept::fences(&evidence, &past)),

@@ -7,9 +7,7 @@ use crate::history::{Namespaces, Properties};
 
 impl Evidence<'_> {
     fn namespace_edits(&self) -> impl Iterator<Item = (Position, &NamespaceEdit)> {
-        let segments = self.truth.lake.iter();
-        let records = segments.flat_map(|it| it.records.iter().map(|record| (it.position, record)));
-        records.filter_map(|(position, record)| match record {
+        self.truth.lake_records().filter_map(|(position, record)| match record {
             Record::Accepted { action: Action::Namespace(edit), .. } => Some((position, edit)),
             _ => None,
         })

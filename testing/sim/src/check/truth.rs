@@ -83,6 +83,10 @@ impl Truth {
         truth
     }
 
+    pub fn lake_records(&self) -> impl Iterator<Item = (Position, &Record)> {
+        self.lake.iter().flat_map(|it| it.records.iter().map(|record| (it.position, record)))
+    }
+
     pub fn commits_of(&self, table: TableId) -> &[Commit] {
         self.tables.get(&table).map_or(&[], |table| &table.commits)
     }
