@@ -82,6 +82,8 @@ pub struct Intent {
     /// Whether it takes away whichever rows have those keys when it lands.
     pub is_by_key: bool,
     pub replaces: Option<Range<i64>>,
+    /// Whether it replaces the whole table, definition and all.
+    pub is_replace: bool,
     pub token: Option<Token>,
     /// What it does to the one offset that sinks share.
     pub offset: Option<Move>,

@@ -126,7 +126,7 @@ impl Client {
         (next.reads_from_revision, next.reverted_at, next.replaced_at) =
             (revision, revision, revision);
         next.reader_features = vec![REPLACE.to_owned()];
-        draft.change.definition = Some(Arc::new(next));
+        (draft.change.definition, draft.intent.is_replace) = (Some(Arc::new(next)), true);
         draft.intent.inserted = self.new_rows(GOODS);
         let rows = Vec::from_iter(draft.intent.inserted.iter().map(|row| (0, *row)));
         draft.change.add.push(self.upload_at(table, revision, &rows).await?);

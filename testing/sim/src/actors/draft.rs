@@ -37,6 +37,7 @@ impl Planned {
             keys: Vec::new(),
             is_by_key: false,
             replaces: None,
+            is_replace: false,
             token: None,
             offset: None,
             padding: Vec::new(),

@@ -159,9 +159,10 @@ pub fn refusals(evidence: &Evidence) -> Finding {
             }
             Reason::NewRows => unseen.is_some_and(|it| may_add_key(it, mine)),
             Reason::Replaced | Reason::ReadChanged => unseen.is_some(),
-            // An undrop brings a definition too.
+            // An undrop brings a definition too, which a write that brings its own must follow.
             Reason::Definition if is_undrop => {
-                mine.operation == Some(Operation::Alter) && mine.basis < Some(*version)
+                let defines = mine.operation == Some(Operation::Alter) || mine.is_replace;
+                defines && mine.basis < Some(*version)
             }
             Reason::Definition if is_replace => mine.basis < Some(*version),
             Reason::Definition => theirs.is_some_and(|it| it.operation == Some(Operation::Alter)),
