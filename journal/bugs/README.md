@@ -798,3 +798,4 @@ One that is marked open may be so only in part, and its file says which.
 - [The backlog of a full link outlasts its surge](a-full-links-backlog-outlasts-its-surge.md)
 - [A cleaner that had been outrun reported damage](an-outrun-cleaner-reported-damage.md)
 - [Staged edits killed a row that had already gone](staged-edits-killed-a-row-that-had-gone.md)
+- [A trim passed for a lost segment](a-trim-passed-for-a-lost-segment.md)

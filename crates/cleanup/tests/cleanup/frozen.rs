@@ -4,7 +4,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use crate::common::{FULL, HOUR, MINUTE, Process, World, adding, edit};
-use ledgerline_bucket::testing::{Listing, Profile};
+use futures::TryStreamExt;
+use ledgerline_bucket::testing::{Fault, Listing, Profile};
 use ledgerline_cleanup::{Options, pins, unpin, vacuum_lake, vacuum_table};
 use ledgerline_format::{Error, Result, TableId};
 use ledgerline_log::Target;
@@ -85,6 +86,39 @@ async fn a_frozen_writer_is_saved_and_readable_or_told_that_it_is_not() {
         }
     }
     assert!(endings.contains(&true) && endings.contains(&false));
+}
+
+/// Its other requests go on, so the floor may be read before the late one arrives.
+#[tokio::test(start_paused = true)]
+async fn a_reader_of_history_whose_one_request_is_late_finds_it_expired_and_not_corrupt() {
+    for late in 0.. {
+        let world = World::new(late);
+        let (other, reader) = (world.process(), world.process());
+        let table = other.create("t", SECOND, SECOND).await;
+        // So many that a walk from the start stops short of the end.
+        for _ in 0..60 {
+            other.append(table).await.unwrap();
+        }
+        let log = reader.logs.log(table);
+        let (head, mut requests) = (log.refresh().await.unwrap(), 0..);
+        reader.faulty.take_counts();
+        reader
+            .faulty
+            .script(move |_, _| (requests.next() == Some(late)).then_some(Fault::Stall(HOUR)));
+        let history = tokio::spawn(log.commits(&head, 1..=3).try_concat());
+        for _ in 0..2 {
+            sleep(MINUTE).await;
+            other.append(table).await.unwrap();
+            other.vacuum(table).await;
+        }
+        match history.await.unwrap() {
+            Ok(commits) => assert_eq!(commits.len(), 3),
+            Err(error) => assert!(matches!(error, Error::Expired(_)), "request {late}: {error}"),
+        }
+        if reader.faulty.take_counts().gets <= late {
+            return assert!(late > 40, "it made only {late} requests");
+        }
+    }
 }
 
 /// A table with something of every kind for cleanup to do.

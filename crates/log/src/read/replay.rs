@@ -75,6 +75,10 @@ impl Replay {
         let (floors, checked) =
             futures::join!(self.log.floors(self.floors, Hedging::Prompt), Box::pin(proven));
         self.floors = floors?;
+        // Only a floor that is read afterwards can show that cleanup did not empty a position (R1).
+        if matches!(checked, Err(Error::Corrupt { .. })) {
+            self.floors = self.log.floors(self.floors, Hedging::Prompt).await?;
+        }
         if self.floors.cover(first) {
             return Err(trimmed());
         }
