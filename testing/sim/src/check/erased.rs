@@ -1,9 +1,10 @@
 //! Once every old version has expired and cleanup has run, only live files' values are left.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use ledgerline_bucket::Bucket;
-use ledgerline_format::codec::Framed;
+use ledgerline_format::codec::{DecodeError, Framed};
 use ledgerline_format::layout::Area;
 use ledgerline_format::{
     Action, Hint, KeyHashes, Manifest, Post, Record, Run, Segment, Stretch, TableId, WriteSet,
@@ -72,12 +73,22 @@ struct Summary<const KIND: u8> {
 
 impl<const KIND: u8> Framed for Summary<KIND> {
     const KIND: u8 = KIND;
+    const VERSIONS: RangeInclusive<u8> = 1..=codec::VERSION;
 }
 
 impl<const KIND: u8> Summary<KIND> {
     fn remains(bytes: &[u8]) -> Option<&'static str> {
-        let Self { manifest, stretch, commits } = codec::decode(bytes).ok()?;
-        let commits = commits.and_then(CommitColumns::into_commits).unwrap_or_default();
+        const UNREADABLE: Option<&str> = Some("what this checker cannot read");
+        let Self { manifest, stretch, commits } = match codec::decode(bytes) {
+            Ok(summary) => summary,
+            Err(DecodeError::NotFramed | DecodeError::Checksum | DecodeError::WrongKind) => {
+                return None;
+            }
+            Err(_) => return UNREADABLE,
+        };
+        let Some(commits) = commits.map_or(Some(Vec::new()), CommitColumns::into_commits) else {
+            return UNREADABLE;
+        };
         first([
             (manifest.runs.iter().any(Run::has_removals), "a removed file"),
             (stretch.is_some_and(|it| it.appended.is_some()), "the bounds of old appends"),
