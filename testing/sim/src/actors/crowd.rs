@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use futures::TryStreamExt;
 use futures::future::join_all;
 use ledgerline_bucket::{Bucket, Env, Memory, Objects, Policy};
 use ledgerline_commit::{Options, Writer};
 use ledgerline_format::{Result, TableId};
-use ledgerline_log::{Logs, Target};
+use ledgerline_log::{Logs, Target, View};
 use ledgerline_manifest::Shape;
 use ledgerline_relay::{Router, Via};
 use tokio::time::sleep;
@@ -40,14 +41,31 @@ impl Client {
         let mut read = self.begin_read(Target::Latest, EVERY_KEY);
         let view = self.logs.view(table, Target::Latest).await;
         let before = view.as_ref().map_or(0, |view| view.mark.version.saturating_sub(1));
+        let latest = view.clone();
         let look_back = async {
             if before > 0 && self.world.dice.chance(0.3) {
                 self.excuse(self.read_table(table, Target::Version(before), EVERY_KEY).await);
+            } else if let Ok(view) = latest
+                && self.world.dice.chance(0.2)
+            {
+                self.excuse(Box::pin(self.list_last_commit(&view)).await);
             }
         };
         let (seen, ()) = futures::join!(self.see(view, &read.keys), look_back);
         read.tables.push((table, seen));
         self.end_read(read)
+    }
+
+    /// A view's history must reach its own version, though the table's log may not have noted that.
+    async fn list_last_commit(&self, view: &View) -> Result<()> {
+        let (table, mark) = (view.table, view.mark);
+        let commits = view.commits_in(mark.version..=mark.version).await?.try_concat().await?;
+        let marks = Vec::from_iter(commits.iter().map(|commit| commit.mark));
+        if marks != [mark] {
+            let what = format!("the view of {table} at {mark:?} has the last commits {marks:?}");
+            self.world.violate(Checker::Exact, what);
+        }
+        Ok(())
     }
 
     /// Copies the lake, roster and all, and commits to the original. The copy must not show that.
