@@ -220,13 +220,6 @@ impl Ledger {
         self.last.as_ref().is_some_and(|(parent, _)| parent == log)
     }
 
-    /// Whether a segment by which it was [extended](Self::extended) accepted this request.
-    pub fn has_had(&self, request: RequestId) -> bool {
-        let is_it = |it: &Record| matches!(it, Record::Accepted { id, .. } if *id == request);
-        let last = self.last.as_ref();
-        last.is_some_and(|(parent, it)| it.records.iter().any(is_it) || parent.has_had(request))
-    }
-
     /// Whether its last segment let a write go ahead of a part.
     pub fn has_passed(&self) -> bool {
         let is_lone = |it: &Record| matches!(it, Record::Accepted { part: None, .. });

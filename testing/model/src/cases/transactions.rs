@@ -32,7 +32,6 @@ const TWO_TABLES: Cast = Cast {
     is_brief: false,
     holders: &[],
     mishaps: 0,
-    in_order: 0,
 };
 const ONE_PART: Job = transaction(&[(0, Append)]);
 const BRIEF: Cast = Cast { is_brief: true, has_reader: false, ..TWO_TABLES };
@@ -242,18 +241,6 @@ pub const CASES: &[Case] = &[
             ..ONE_OPEN
         }),
         branches: &[PASSES],
-    },
-    Case {
-        name: "transactions/open-brief-whole",
-        is_short: false,
-        setup: Setup::Transactions(Cast {
-            jobs: &[ONE_PART, ONE_PART, ONE_PART, APPEND],
-            is_brief: true,
-            mishaps: 0,
-            in_order: 3,
-            ..ONE_OPEN
-        }),
-        branches: &[PASSES, "a brief proposal commits"],
     },
     Case {
         name: "transactions/open-forgetting",

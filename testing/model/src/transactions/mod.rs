@@ -52,9 +52,6 @@ pub struct Cast {
     pub holders: &'static [usize],
     /// How many of their claims may seem to fail, or be won in a trimmed position.
     pub mishaps: u8,
-    /// So many of the first jobs are alike, and reach table 0 in the order of their numbers. Any other
-    /// order differs only in their ids, and three of them would have six times the states.
-    pub in_order: usize,
 }
 
 pub struct Transactions {
@@ -181,9 +178,6 @@ impl World {
 impl Transactions {
     fn steps_of_job(&self, world: &World, job: usize, steps: &mut Vec<Step>) {
         let Job { parts, is_transaction, .. } = self.cast.jobs[job];
-        if (1..self.cast.in_order).contains(&job) && !world.tables[0].has_had(request_id(job - 1)) {
-            return;
-        }
         for attempt in 0..if is_transaction { self.cast.attempts } else { 1 } {
             let txn = txn(job, attempt);
             for &(table, _) in parts {
