@@ -62,6 +62,26 @@ Under faults, the judge of open parts still does not ask which fault explains a 
 | The benchmark's test of a large append | Large writes now use zstd, so the same rows make 5.6 MB. The rows are unchanged, and the test holds them to the same 10 MB under Snappy. A run with `large_share` therefore sends fewer bytes than it did |
 | `positions.rs` | The test that damages one value now asks for Snappy, as it looks for that value's bytes. A second reader found its assertions unchanged. Nothing bounds one row's cost under zstd |
 | `hindsight.rs`, `scenarios/transactions.rs`, `test_check_bucket.py`, `ColumnsTest.java`, `test_spark.py` | A second reader found them as strict. The last two demanded that a replace is refused, and now demand its columns and rows |
-| `test_an_outage_of_the_token_service_stops_no_request_while_the_token_is_valid` | On a busy machine its first key was the third that the service had made, as two answers came late. It now demands that the first key in use, whichever that is, serves through the outage. That has had no second reader |
+| `test_an_outage_of_the_token_service_stops_no_request_while_the_token_is_valid` | On a busy machine its first key was the third that the service had made, as two answers came late. It now demands that the first key in use, whichever that is, serves through the outage. [It has since had a second reader](#a-second-reading-before-040) |
 | The simulation's `actors/by_key.rs` | A second reader found it as strict, and no check was removed. Its background resolver now takes all shards in a third of its turns, but rivals and the last resolve always do, and two more branches must be met. Its mutants were not run again for this |
 | `test_beside_a_relay.py` | A second reader found it as strict. The two tests that left it when it moved are there again, or in `test_erasure_beside_a_relay.py`. That of failing puts has a timeout of 20 s, not 6, and no longer excuses its first commit. The control of the test of vouchers passed if its count was missing or was 2, and now demands exactly 0 |
+
+## A second reading before 0.4.0
+
+A model that wrote none of these changes read them. It ran those that are marked so on the optimised build, and they passed.
+
+| Test | Verdict |
+|---|---|
+| `test_rights.py` | Stricter. Its pattern for all logs matched no key on Ceph, and each log now has its own. The older tests now run with `LEDGERLINE_TRUST_READ_VOUCHERS`, so one new test alone has the default. That test demands a denial, and so would notice patterns that match nothing |
+| `test_rights_at_a_gateway.py`, run | Stricter. Its two older cases set that variable, so the relay still judges their vouchers. The new case fails on the build before the fix. A fourth, with objects that are alike and our store's own `Server`, passed too and was not added |
+| `test_beside_a_relay.py`, run | Stricter. It demands the whole line of the count, with exactly 0 or 1 |
+| `test_a_run_must_use_the_vouchers_staging_and_passing_that_it_is_for` | As strict. Its three cases have the same counts and codes, and two are new. It no longer has a run that demands vouchers and no passing, which the short run `vouchers` is |
+| Connect's `tombstonesWithKeysInAnotherFormFailThoughNoRecordHasBothKeys` | **Slightly looser.** It needs `lake.trust.keys` for its sound tombstone, and its assertions are unchanged. But it also lost its topic of dead letters, so it no longer shows that these four keys fail the task where they could be set aside. `TaskTest` shows that for a quoted key. Passing the two settings of that topic again would mend it |
+| Connect's `keysThatProveToDifferAfterTombstonesFailTheTask` | As strict. Only the first task trusts keys, which it must to reach the case. A new test demands the default's refusal |
+| `refusals.slt` | As strict for what is still refused. No test was found that now asks for the message about a name with several parts, which a column can still get |
+| The benchmark's test of a large append | **Looser.** It holds the rows to 10 MB under Snappy, which the benchmark's own tables do not use. Nothing bounds the bytes that a run sends, about half as many. `base.toml` still speaks of 10 MB, and runs of `fleet` before and after zstd send different loads |
+| The outage of the token service, run | As strict about the outage. It no longer demands that the first key was the first made, which another test in its file does |
+| Four outside cases of imports that gained `trust_listing`, run | As strict. Only their setup changed, as the test store's listings are no longer trusted |
+| The outside case of an import that may not look above its folder, run | **It had been missed.** It excuses `InvalidInputError`, and so passed on the refusal of the listing. With `trust_listing`, which it now has, it meets its own two refusals again |
+| The outside case of a partial upsert in a transaction that yields, run | It follows [a new promise](../../spec/conflicts.md#yielding), by which the stream's row wins in every table. It still demands no refusal and an exact row. Only its control now shows that the upsert is saved |
+| The outside case of the newer of two rows, run | It follows a new promise, by which a key's rows have no order. It demands the refusal, and that all three rows are unchanged. It and its control now expect the same, and their names are out of date |
