@@ -246,6 +246,9 @@ mod tests {
         let table = lake.create_table("t", &SCHEMA, &options).await?;
         let staged = table.stage(Lot::appended(0, tag(7, 7), 1000).on_day(tag(7, 7), 0)?).await?;
         assert!((20_000..=32_000).contains(&staged.files[0].bytes), "{}", staged.files[0].bytes);
+        let sent = table.stage(Lot::appended(0, 7, LARGE).on_day(7, 0)?).await?;
+        let bytes: u64 = sent.files.iter().map(|file| file.bytes).sum();
+        assert!((5_000_000..6_500_000).contains(&bytes), "{bytes}");
         let properties = [("compression".to_owned(), "snappy".to_owned())].into();
         let table =
             lake.create_table("u", &SCHEMA, &TableOptions { properties, ..options }).await?;

@@ -76,10 +76,10 @@ A model that wrote none of these changes read them. It ran those that are marked
 | `test_rights_at_a_gateway.py`, run | Stricter. Its two older cases set that variable, so the relay still judges their vouchers. The new case fails on the build before the fix. A fourth, with objects that are alike and our store's own `Server`, passed too and was not added |
 | `test_beside_a_relay.py`, run | Stricter. It demands the whole line of the count, with exactly 0 or 1 |
 | `test_a_run_must_use_the_vouchers_staging_and_passing_that_it_is_for` | As strict. Its three cases have the same counts and codes, and two are new. It no longer has a run that demands vouchers and no passing, which the short run `vouchers` is |
-| Connect's `tombstonesWithKeysInAnotherFormFailThoughNoRecordHasBothKeys` | **Slightly looser.** It needs `lake.trust.keys` for its sound tombstone, and its assertions are unchanged. But it also lost its topic of dead letters, so it no longer shows that these four keys fail the task where they could be set aside. `TaskTest` shows that for a quoted key. Passing the two settings of that topic again would mend it |
+| Connect's `tombstonesWithKeysInAnotherFormFailThoughNoRecordHasBothKeys` | **Slightly looser.** It needs `lake.trust.keys` for its sound tombstone, and its assertions are unchanged. But it also lost its topic of dead letters, so it no longer shows that these four keys fail the task where they could be set aside. `TaskTest` shows that for a quoted key. It has those two settings again |
 | Connect's `keysThatProveToDifferAfterTombstonesFailTheTask` | As strict. Only the first task trusts keys, which it must to reach the case. A new test demands the default's refusal |
 | `refusals.slt` | As strict for what is still refused. No test was found that now asks for the message about a name with several parts, which a column can still get |
-| The benchmark's test of a large append | **Looser.** It holds the rows to 10 MB under Snappy, which the benchmark's own tables do not use. Nothing bounds the bytes that a run sends, about half as many. `base.toml` still speaks of 10 MB, and runs of `fleet` before and after zstd send different loads |
+| The benchmark's test of a large append | **Looser.** It holds the rows to 10 MB under Snappy, which the benchmark's own tables do not use. Nothing bounded the bytes that a run sends, about half as many. The test now bounds both. Runs of `fleet` before and after zstd have the same rows, but send different bytes |
 | The outage of the token service, run | As strict about the outage. It no longer demands that the first key was the first made, which another test in its file does |
 | Four outside cases of imports that gained `trust_listing`, run | As strict. Only their setup changed, as the test store's listings are no longer trusted |
 | The outside case of an import that may not look above its folder, run | **It had been missed.** It excuses `InvalidInputError`, and so passed on the refusal of the listing. With `trust_listing`, which it now has, it meets its own two refusals again |

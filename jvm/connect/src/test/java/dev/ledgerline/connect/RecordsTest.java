@@ -210,7 +210,12 @@ class RecordsTest extends WithWorker {
   @ValueSource(strings = {"\"P1\"", "{\"ID\": \"P1\"}", "[\"P1\"]", "\0\0\0\0\7\4P1"})
   void tombstonesWithKeysInAnotherFormFailThoughNoRecordHasBothKeys(String key) throws Exception {
     final Table table = createParcels();
-    connect(Map.of("errors.tolerance", "all", "lake.trust.keys", "true"));
+    connect(
+        Map.of(
+            "errors.tolerance", "all",
+            "errors.deadletterqueue.topic.name", name + "-bad",
+            "errors.deadletterqueue.topic.replication.factor", "1",
+            "lake.trust.keys", "true"));
     produce(name, null, null, "{\"id\": \"P1\", \"kg\": 7}");
     produce(name, null, "P9", null);
     produce(name, null, key, null);
