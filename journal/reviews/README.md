@@ -15,7 +15,7 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [Review of the inbox, relays' calls, named writers and `resolve`](inbox-relays-and-outcomes.md)
 - [Memory, planning, interrupts and unresolved keys](memory.md)
 - [A review of writes from tables read apart, spent sources, and what an interrupted call says](outcomes-and-sources.md)
-- [The promises under faults, after the fixes](promises.md)
+- [The promises under faults, and which of 0.4.0's have a rule](promises.md)
 - [A review of the fixes that earlier reviews made](second-fixes.md)
 - [Review of functions, casts and sorts, and a long run of the fuzzer](sql-functions.md)
 - [Review of the fixes to SQL and to text files](sql.md)

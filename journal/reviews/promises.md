@@ -1,4 +1,73 @@
-# The promises under faults, after the fixes
+# The promises under faults
+
+## The promises of 0.4.0
+
+A model that wrote none of the code listed these afresh, from the brief, the README, `SECURITY.md`, and the manual's `guarantees`, `transactions`, `access`, `engines` and `leaving`.
+A rule counts here only if its check records what clients send and get back under faults. Those are [the outside black-box check](../runs/checks.md#the-last-check-of-040), which is not in this repository, and [the project's own](../../testing/checks/README.md).
+The column for the project's own was filled in from their code and documents, and not by running them.
+
+**Of the 31 promises that are new since `e26faa0a`, 7 have a rule, 7 have one for a part, and 17 have none.** No such check has a user, a grant, a view, an export, an upgrade or a policy that denies anything. Nor has one Spark, Trino, Flink or ClickHouse. Most of those promises have ordinary tests, and the simulation has grants.
+
+### The brief, and what stands since `e26faa0a`
+
+| Promise | The outside check | The project's own |
+|---|---|---|
+| A commit with a version survives any crash, and a version holds one commit. It is applied at most once, and a refused one never (P1) | `saved`, `once` | `saved`, `once`, `truthful` |
+| Version N has exactly the data through N, until it expires (P2) | `exact`, `kept` | `exact`, `kept` |
+| Two commits that conflict never both succeed, and an outage only delays or refuses (P3) | `conflicts`, `serializable`, `recovers` | `conflicts`, `serializable`, `bank` |
+| A transaction is in all of its tables or none, in every snapshot (P4) | `atomic` | `all_or_none`, `bank` |
+| A read sees all that was acknowledged before it began, however listings lag (P5) | `fresh` | `fresh` |
+| Cleanup takes no file of a live version or of a write within its grace, though a writer is paused for 60 s (P6) | `kept`, `sound` | `kept`, `unexpired`, `check-zombies` |
+| A snapshot has no write without the earlier ones (P7) | `ordered` | `ordered` |
+| A read by version, pin or time stays the same (P8) | `repeatable`, `names`, `times` | `repeatable`, `times` |
+| With one wrong clock, nothing expires early and commits are dated to within 4 s | `times`, `kept` | `dated`, `unexpired` |
+| A node with an old or an empty disk gives no wrong answer | `store` | `linearizable` |
+| A lone statement has the result of running at its own version | `exact`, `redone` | `foreseen`, with `--redoers` |
+| A subscription gives each commit once, whole and in order. A place is saved with its writes | `delivered`, `stages` | `foreseen`, with `--publishers` |
+| The catalog may be killed at any time | `exact`, `once`, with PyIceberg | `exact`, `once` |
+| An impostor or an eavesdropper commits nothing through a relay | None | `unrobbed` |
+| Conflict checks and loads stay cheap however long the log | None: it is a matter of speed | None |
+| Erasure within the stated time; servers' tokens, TLS and limits on requests; imports' reach | None | Only `foreseen`, for an erasure beside a compactor |
+
+[The numbered list](../../testing/checks/PROMISES.md) has the smaller promises of earlier releases.
+
+### New since `e26faa0a`
+
+| | Promise | Made in | Rule |
+|--:|---|---|---|
+| 1 | A read-only reader with no relay can read a table in which a dead relay left a part open | guarantees, P5 | In part. The project's `foreseen` with `--overtakers` excuses no such refusal. The outside `fresh` and `atomic` judge the answers, and excuse `UnavailableError` |
+| 2 | Lone writes go ahead of undecided transactions by default, and no answer changes | guarantees, P4 and P7 | Outside: `atomic`, `fresh`, `times`, `exact`, and a run with relays must meet an open part. Own: `check-openings` |
+| 3 | Commits and reads that relays allow by voucher are as exact and fresh as the bucket's | SECURITY; guarantees, P1 and P5 | Outside: every rule, and a run with relays must meet vouchers and permits. Own: `check-vouchers`, and `check-passing` for reads that one relay passes on |
+| 4 | A subscription stops at a drop and at a reused name, and nowhere else | guarantees | Outside: `stops`, `stages`. Own: `foreseen`, with `--veterans` |
+| 5 | It also stops where a restore brings a column back, at a struct's fields, and by a list of columns | guarantees, by pipelines | **None** |
+| 6 | A statement whose source changes keeps one snapshot, and comes first or is refused | transactions | In part. Own: `foreseen`, with `--redoers`, for one `UPDATE`. Its source never changes its answer, and any refusal is allowed |
+| 7 | A statement whose sources have `VERSION AS OF` is always redone | transactions | **None** |
+| 8 | A job that yields comes before every write since its snapshot, in every table that it writes | transactions | Outside: `yields`, `delivered`. A run must meet one such job |
+| 9 | A job that opened its tables first is not refused for what it can stay ahead of | transactions | Outside: `conflicts`, in the table that it did not read. It failed once, on a bug that was then mended |
+| 10 | The count of an `UPDATE`, `DELETE` or `MERGE` is a read, and is one snapshot with later reads | transactions | **None.** The outside `atomic` judges only rows that were fetched |
+| 11 | A table's isolation counts as it was when it was read. Making it serializable refuses those that have read it | transactions | In part. Own: `foreseen`, with `--veterans`, for a transaction that writes that table too |
+| 12 | `pin` takes a barrier where it can, and otherwise has every transaction whole. `barrier=True` is refused where it went by dates | guarantees | **None.** No check takes a barrier, or has 100 busy tables |
+| 13 | A replica takes nothing from a backup, and a copier with another endpoint is not shut out for good | guarantees | In part. Outside: `backup`, with one copier that has its own endpoints. It has no replica |
+| 14 | A partial upsert does not choose among the rows of a doubled key | guarantees, P2 and P3 | Own: `foreseen`, with `--veterans` |
+| 15 | On a table with no key, an engine's append is refused if it missed another engine's, and no native append refuses it | engines | Outside: `conflicts`, with PyIceberg, and a run must meet such a refusal |
+| 16 | A native update refuses it too, and nothing does with `ledgerline.blind-appends` | engines | **None** |
+| 17 | Trino's and DuckDB's `UPDATE`, `DELETE` and `MERGE` land beside streams and compaction, and a refused one saves nothing | engines | In part. Own: `exact`, `once`, `bank`, `all_or_none`, in `check-rows`, for DuckDB alone |
+| 18 | `CREATE OR REPLACE TABLE` is one commit, and loses no racing write | engines, by sql | In part. Own: `foreseen`, with `--replacers`, in Ledgerline's SQL and not through the catalog |
+| 19 | Views, namespaces, dbt, ClickHouse, Polars' sink, snapshot properties as labels, and a backup's refusal of engines' own time travel | engines | **None** |
+| 20 | Engines skip files by buckets and bounds, and miss no row | engines | In part. Outside: `exact`, for PyIceberg's filters on integers with no null |
+| 21 | Nothing is allowed unless it is granted. A table that a user may not read does not exist, by any route, version or name | access; SECURITY | **None** |
+| 22 | A grant or a revocation binds every request that begins after it returned, even at a catalog that was paused | access; SECURITY | **None.** The test `test_no_fault_lets_a_load_outlast_a_revocation_or_miss_a_grant` does record loads while catalogs and nodes are killed and frozen, for 15 s |
+| 23 | A grant follows its table through a rename and a replace, and no undrop revives it. A backup or a repair suspends all | access; SECURITY | **None** |
+| 24 | Lent keys reach one table's files, and end. No forged, expired or misdirected token gets in | access; SECURITY | **None** |
+| 25 | No request goes unrecorded in the audit log, and history names each commit's user | access; SECURITY | **None** |
+| 26 | A voucher lends no right: not the relay's, another tenant's, or one that was revoked a minute ago | SECURITY | **None.** The read-only key only reads in the checks, and no right is revoked |
+| 27 | An export is one snapshot, is read with no server, and lasts as long as its pin | leaving | **None.** Both checks judge the pin that it rests on |
+| 28 | `--pinned` finishes an export that was killed, and a vacuum deletes only those whose pins have ended | leaving | **None** |
+| 29 | `erasure-age` bounds how long a file keeps a deleted value. The catalog's bundles are erased too | SECURITY | **None** |
+| 30 | `upgrade` can be killed and run again. Older releases then refuse the lake, and harm nothing | README, by the changelog | **None.** `an_upgrade_can_be_killed_at_any_request` and `scripts/check-releases` are scripted |
+| 31 | `check-bucket` deletes only under a fresh prefix of its own | README, by buckets | **None** |
+
+## After the first fixes
 
 Run by someone who wrote none of the fixes, on 32 cores with a load average of 130 to 280. Builds are optimised unless they are called debug.
 

@@ -1,5 +1,50 @@
 # Runs of the checks
 
+## The last check of 0.4.0
+
+### The outside black-box check
+
+**What is open.** Of the five runs on the release candidate, three passed, one failed and one was undecided. None was run again.
+
+- **The run of 800 s failed:** a vacuum took longer than the 150 s that the check allows a call. So this release has no long run that passed.
+- **The first load with no relay was undecided,** by a fault of the part that falsifies the record.
+- Three fixes came after the candidate, and no run had them: `391f5d23`, `1e013bbb` and `c54dcd98`.
+- [17 of the 31 new promises](../reviews/promises.md#the-promises-of-040) have no rule in any such check, and 7 have one only for a part.
+- No `INSERT` survived an overwrite, and no copier was refused as a guest, so those two rules rest on their lies. Short retention was not run, nor streams for 800 s.
+
+**No run on an honest bucket lost, doubled or tore a commit, and no read was wrong or stale.** A model that wrote none of the code ran them, each on a fresh seed. Other work kept the load between 60 and 370 on 32 cores, so they saved few commits.
+The candidate is `ff261e03` with the source of `6feca3d9`. Faults lasted 220 s unless the table says otherwise.
+
+| Build | Load | Relays | Seed | Commits | Faults | Result |
+|---|---|--:|--:|--:|--:|---|
+| The candidate | Streams | 2 | 124857 | 7,484 | 109 | Passed |
+| The candidate | Writes and reads, for 800 s | 2 | 187580 | 16,986 | 312 | **Failed** once, on the slow vacuum. The lake log was trimmed |
+| The candidate | Streams | 0 | 671903 | 3,835 | 115 | Passed |
+| The candidate | Writes and reads | 2 | 254358 | 10,923 | 89 | Passed |
+| The candidate | Writes and reads | 0 | 960534 | 9,948 | 80 | **Undecided:** no promise was broken, but 13 of its 57 lies were missed |
+| `b587111c`, with assertions | Streams, for 120 s | 2 | 717895 | 3,184 | 61 | **Undecided:** a new lie crashed the judge, and then three were missed by a mistake in the new rule for yields. With both mended, the same record passes |
+| `b587111c`, with assertions | Writes and reads, for 120 s | 2 | 25856 | 1,214 | 38 | Passed. One lie found no place |
+| `b587111c` | Streams | 2 | 590499 | 1,751 | 113 | **Undecided:** no promise was broken, but no job that yielded was saved. The load was about 230 |
+| `b587111c` | Streams | 2 | 35728 | 4,807 | 113 | **Failed** once, on a needless refusal, which `6feca3d9` mends |
+| `b587111c` | Streams | 0 | 36089 | 4,033 | 109 | Passed |
+| `b587111c` | Writes and reads | 2 | 939218 | 5,415 | 82 | Passed. One lie found no place |
+| `b587111c` | Writes and reads | 0 | 864050 | 2,861 | 74 | Passed. Four lies found no place |
+| `b587111c` | Writes and reads for 30 s, on a bucket whose put-if-absent lies | 0 | 857461 | 2,211 | 9 | Failed, as it must: two writes got one version 17 times |
+
+| Seed | Whose | What happened |
+|--:|---|---|
+| 187580 | The product's slowness | The vacuum succeeded after 233 s, of which its process was frozen for 60, and its thread rested for up to 16. For three of those minutes faults came back to back, the store left 7 to 18% of probes unanswered, appends took a median of 1.5 to 11 s, and only two vacuums ended in the whole lake. That a vacuum which makes progress has no deadline is a known issue. Its steps were not timed |
+| 35728 | The product's | A job that yielded, and had opened both its tables first, was refused for a whole upsert in the one that it had not read. Its first read took 3.3 s, while the store answered 403. A look at a table's head that failed or took 2 s was given up, so [the table counted as opened late](../reads-in-turn.md). That cause was read from the code, since the record shows no look. It may also explain the untraced refusal of seed 323417 below |
+| 960534 | The check's | Lies go into a copy of the record's first 70 s. That copy had the date of one table's last version, and not its changes. The 13 lies come after that version, where the judge only doubts. Put into the whole record, all 13 are caught. The check is not mended |
+
+**Its rules were carried over once more,** [much as before](#how-its-rules-were-carried-over), since the last copy was lost too. A second model read the judges' changes against the specification, and no judge changed afterwards. The first load has 57 lies. Streams have 107, and eight true stories that must be allowed.
+
+- **Yields.** Jobs on two added tables meet few statements, so more of them are saved. The candidate's two runs saved 15 that did not come last in an unread table, and refused 22 there. The commit that such a refusal names must excuse it. A saved job's reads must be one snapshot.
+- **Stops.** Those two runs had 706, each at a drop or a reused name. A place may pass one only by `done`.
+- **Engines' appends to a table with no key** now race in pairs, and each run of the first load must meet a refusal.
+- **Vouchers and open parts.** All but four clients spell the store as the relays do, and a preloaded `connect` sends each through its own proxies. A run with relays must meet vouchers and permits, and one of streams an open part.
+  In samples of sockets, a reader that spelt it alike had up to 100 kB from relays, and one that did not had none. Nothing counts reads through relays.
+
 ## The outside check, after vouchers and closings by message
 
 A model that wrote none of this code carried the outside black-box check over again, as [described below](#how-its-rules-were-carried-over), since the first copy was lost. Every run had a fresh seed. Other work kept the load between 70 and 270 on 32 cores, so the runs saved few commits.
