@@ -88,7 +88,7 @@ What the real clients taught:
 | The three connectors, read-only callers | They use the bucket's keys, and only replay the record | |
 | No relay | The tests have none, and the benchmark has one | |
 
-No rule of commits, reads or cleanup changed, so the model and the simulation have no grants. `test_no_fault_lets_a_load_outlast_a_revocation_or_miss_a_grant` checks the lease from outside, while catalogs and nodes are killed and frozen.
+I took it that no rule of commits had changed. But a namespace's edit compares values, where a grant is refused by the position of the last revocation, and ends in a drop's verdict. So [the simulation now has grants](runs/checks.md#the-model-the-simulation-and-the-mutants), and the model still has none. `test_no_fault_lets_a_load_outlast_a_revocation_or_miss_a_grant` checks the lease from outside, while catalogs and nodes are killed and frozen.
 
 ## After the attack
 

@@ -45,6 +45,54 @@ The candidate is `ff261e03` with the source of `6feca3d9`. Faults lasted 220 s u
 - **Vouchers and open parts.** All but four clients spell the store as the relays do, and a preloaded `connect` sends each through its own proxies. A run with relays must meet vouchers and permits, and one of streams an open part.
   In samples of sockets, a reader that spelt it alike had up to 100 kB from relays, and one that did not had none. Nothing counts reads through relays.
 
+### The model, the simulation and the mutants
+
+**What is open.**
+
+- **100,000 seeds were wanted on the final code, and 6,300 ran.** A seed took 0.6 s of one core on average, where the manual said 0.135, and other work kept the load between 60 and 370. The model and the mutants went first.
+- **One mutant of 191 was not caught,** `relayed-lakes-end-is-shared-late`.
+- **The model's full case of brief open parts still does not finish.**
+- One seed fails on a mistake of the judge, whose mend came too late to be part of these runs.
+
+A model that wrote none of the product ran these, and made the one fix. The candidate is `ff261e03` with the source of `6feca3d9`, which changes only a call that the simulation does not make.
+
+| Run | Code | Result |
+|---|---|---|
+| 540 fresh seeds of each kind, stopped after 21 of the 28 kinds | `b587111c`; from the seventh kind on, with granters | **3 of 11,340 failed** |
+| 2,250 fresh seeds of all 28 kinds | `ff261e03`, with granters | None failed |
+| 6,300 fresh seeds of all 28 kinds | `54469a1f`, less `6feca3d9` | **One failed** |
+| The simulation's short form, and the suite of cleanup | The same | Passed |
+| All 58 searches of the model, in four processes | The rules of `b587111c`, and for the last six searches those of `54469a1f`. They differ in the class of one error of adoption | 171,160,867 states, and no promise broken |
+| Its 113 removals | `54469a1f`, less `6feca3d9` | All as expected: 111 break a promise |
+| 172 mutants that seeds must catch, for up to 600 seeds or so | `b587111c`, with granters | 164 caught |
+| The same again, with a cap of 1,500 to 6,000 seeds | `54469a1f`, less `6feca3d9` | 171 caught, the slowest by its 2,879th seed. The last was stopped after 3,040 |
+| The two mutants of what a checkpoint of the lake log holds | `b587111c`, with granters | Caught |
+| The 17 mutants that name a test | `ff261e03` | Each test fails with its mutant, and passes without |
+
+Batches of seeds that were under way when a run was stopped are not counted.
+
+| Seed | Whose | What happened |
+|--:|---|---|
+| 72059794371183764 | The product's | [A trim passed for a lost segment](../bugs/a-trim-passed-for-a-lost-segment.md). The candidate has this bug, and `c54dcd98` mends it |
+| 72057599642895493 and 72057599642895647 | The judge's | An undrop refused a replace that had missed it, as the specification says. The judge allowed that only to an alter, since no seed had had both. A second reader checked the mend, with which both seeds have the same refusal and pass. The hunt for one mutant met the same complaint at seed 4294967407 |
+| 72057601472895403 | The judge's | An append was refused after a replace, and was told of the newest definition, which an undrop had brought. The judge looks only at the commit that is named |
+
+**Two checks were blind,** and their mutants outlived 600 seeds. With the mends they fall to the fifth seed and the first. A second reader checked both.
+
+- `erase-summary-stays`: the check of erasure read roots and summaries only in the first version of their frames, and passed over what it could not decode. So it saw neither in the second format. It now fails on such a frame. The 6,300 seeds found nothing that it had hidden, but the earlier two runs say nothing of this.
+- `relayed-verdicts-are-kept`: that rule matters to a view's own history, which no actor listed. The crowds now do.
+
+**The mutant that lives** has a reader share a question to the lake log's relay that was sent before it came. The rule is in use, and the patch removes it. A whole transaction must be saved while that one answer is on its way, and the simulated network holds no reply back, so the check is probably blind. It needs a scripted test, or slow replies.
+`r2-restore-passes-fence` outlived 1,440 plain seeds, and fell to the 219th aimed one. `mutants/run` still gives it plain seeds.
+
+**The mutants were not built one by one.** On that machine the script's first build took about 25 minutes, and each mutant 15 more, so it ran only the two that change an attribute. For the rest, a scratch copy had every patched block beside its original, behind a switch, and was built once.
+With no switch on, six seeds gave the same counts as the plain build. As in the script, a seed counted only if it passed with no mutant, and not for the limit on real time. The script's new lines for the four mutants of openings have not been run.
+
+**Grants** have two rules that no other record has, so the wide seeds now have granters, four checkers and five mutants. The last run made about 1,700 grants and 770 revocations. It refused about 240 for a revocation that they had missed, and 54 for a dropped table. None returned, or opened another table of the same name.
+
+**Three brief open parts with an append.** The parts are alike, so "Try the model's three brief open parts with an append, in one order of ids" lets them reach their table in only one of their six orders. It was stopped after 26 processor minutes and 1.8 GB, with no broken promise and no end. The next commit takes it out, and the two smaller cases stay.
+A faster allocator and digest, and one more remembered step, took `open-brief-passing` from 12.3 s of processor time to 7.5, in one run each. So the subject "Halve the time" of that commit says too much.
+
 ## The outside check, after vouchers and closings by message
 
 A model that wrote none of this code carried the outside black-box check over again, as [described below](#how-its-rules-were-carried-over), since the first copy was lost. Every run had a fresh seed. Other work kept the load between 70 and 270 on 32 cores, so the runs saved few commits.
