@@ -52,7 +52,7 @@ The candidate is `ff261e03` with the source of `6feca3d9`. Faults lasted 220 s u
 - **100,000 seeds were wanted on the final code, and 6,300 ran.** A seed took 0.6 s of one core on average, where the manual said 0.135, and other work kept the load between 60 and 370. The model and the mutants went first.
 - **One mutant of 191 was not caught,** `relayed-lakes-end-is-shared-late`.
 - **The model's full case of brief open parts still does not finish.**
-- One seed fails on a mistake of the judge, whose mend came too late to be part of these runs.
+- One seed failed on a mistake of the judge. Its mend came after these runs, and only that seed was replayed with it: it has the same refusal, and passes.
 
 A model that wrote none of the product ran these, and made the one fix. The candidate is `ff261e03` with the source of `6feca3d9`, which changes only a call that the simulation does not make.
 

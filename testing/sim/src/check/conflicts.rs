@@ -162,7 +162,12 @@ pub fn refusals(evidence: &Evidence) -> Finding {
             // An undrop brings a definition too, which a write that brings its own must follow.
             Reason::Definition if is_undrop => {
                 let defines = mine.operation == Some(Operation::Alter) || mine.is_replace;
-                defines && mine.basis < Some(*version)
+                // A write from before a replace is told of the newest definition.
+                let mut earlier =
+                    evidence.truth.commits_of(mine.table).iter().take(*version as usize);
+                let is_outdated = earlier
+                    .any(|it| it.change.replaces_table() && mine.basis < Some(it.mark.version));
+                defines && mine.basis < Some(*version) || is_outdated
             }
             Reason::Definition if is_replace => mine.basis < Some(*version),
             Reason::Definition => theirs.is_some_and(|it| it.operation == Some(Operation::Alter)),
