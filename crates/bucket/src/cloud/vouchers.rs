@@ -167,10 +167,14 @@ impl Cloud {
             return Ok(Redemption::Foreign);
         }
         let test = || Box::pin(notary.refuses_a_forgery(&self.root, errand));
-        let is_judged = self.scrutiny.0[errand.access as usize].get_or_try_init(test);
-        let send = notary.send(&self.root, signed, errand, signature, self.heard.store());
-        let sent = futures::try_join!(send, is_judged);
-        client.finish(sent.map(|(it, is_judged)| if *is_judged { it } else { Redemption::Foreign }))
+        let sent = async {
+            // Sent in vain, a put would take its key's turn from the caller's own permit.
+            if !*self.scrutiny.0[errand.access as usize].get_or_try_init(test).await? {
+                return Ok(Redemption::Foreign);
+            }
+            notary.send(&self.root, signed, errand, signature, self.heard.store()).await
+        };
+        client.finish(sent.await)
     }
 
     /// A put names its relay in its key, and has bytes that the relay chose. A get has neither, so its
