@@ -52,7 +52,7 @@ In simulated time with the `s3` profile and no relay (`cargo test -p ledgerline-
 | Of 200 tables that were never loaded | 2,438 gets and 1,034 puts |
 | The same again | 1,560 gets and no put |
 
-`bench/catalog.py` ran twice with a relay, in an unoptimised build on a machine that other work overloaded. **No optimised build has been timed,** nor the loads that one core serves, nor Iceberg's reference catalog. The changes were not timed apart.
+`bench/catalog.py` ran twice with a relay, in an unoptimised build on a machine that other work overloaded. The loads that one core serves were not timed, nor Iceberg's reference catalog. The changes were not timed apart.
 
 | Medians, in ms | Load average near 100, beside 30 commits a second | Near 200 to 300, beside 300 |
 |---|---|---|
@@ -64,6 +64,17 @@ In simulated time with the `s3` profile and no relay (`cargo test -p ledgerline-
 | PyIceberg's append | 1,261 | 1,081 |
 
 The second run's four seconds are not explained. They may be the machine, or the search for superseded rows that each build makes.
+
+They did not come back in one run of [a release build](runs/release-0.4.0.md#python-java-and-the-peers) on a quiet machine, beside 300 commits a second whose p99 was 109 ms.
+
+| Median / worst, in ms | Quiet | Beside the stream |
+|---|---|---|
+| A plain load | 24 / 43 | 251 / 321 |
+| Trino's | 24 / 63 | 263 / 326; eight at once 358 / 550, with 21 new objects a second |
+| DuckDB's | 298 / 450 | 264 / 376 |
+| PyIceberg's | 25 / 44 | 895 / 1,268 |
+| DuckDB's `INSERT`, and PyIceberg's append | 819 / 925, and 1,009 / 1,342 | |
+| DuckDB's `UPDATE`, `DELETE` and `MERGE` of 10,000 rows, all at the first try | | 1,977 / 2,053, 1,715 / 1,787 and 2,462 / 2,513 |
 
 ## What is left
 

@@ -106,3 +106,27 @@ The machine that ran the old build was too busy for its times to count, so these
 - **SQL's `INSERT`** into a table with a key checks that its keys are new, in a transaction. No peer checks that.
 - **A new handle's first call on a small table** reads a label, a head, a floor and receipts, where Lance reads one manifest.
 - **Python's `update` and `delete`** do not use the cache, so that a writer stays small. **An old version** replays its part of the log at each call.
+
+## Release 0.4.0
+
+This is one round at 10,000 rows, in ms, of [the release's build](runs/release-0.4.0.md#python-java-and-the-peers). The best peer's time leaves out the start of Python, which the command's includes.
+A round at 3 million rows ran beside it, and was stopped after 330 s with no result, for lack of time.
+
+| | Kept handle: Python | SQL | Best peer | New handle: Python | SQL | Command | Best peer |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| count | 55 | 66 | 18 | 236 | 172 | 231 | 110 |
+| scan | 56 | 56 | 17 | 297 | 175 | 262 | 160 |
+| filtered scan | 55 | 56 | 20 | 317 | 193 | 301 | 206 |
+| get | 77 | 50 | 18 | 236 | 140 | 274 | 136 |
+| history | 62 |  | 9 | 202 |  | 318 | 135 |
+| old version | 119 | 111 | 28 | 306 | 320 | 309 | 168 |
+| append | 70 | 325 | 78 | 359 | 528 | 574 | 243 |
+| load CSV | 71 |  | 51 | 372 |  | 616 | 215 |
+| upsert | 121 | 204 | 506 | 332 | 423 | 458 | 593 |
+| count after it | 95 | 107 | 17 | 322 | 214 | 278 | 97 |
+| its changes | 104 |  | 148 | 389 |  |  | 214 |
+| merge |  | 289 | 424 |  | 351 | 483 | 639 |
+| update | 221 | 210 | 229 | 359 | 343 | 625 | 478 |
+| delete | 221 | 180 | 144 | 489 | 462 | 489 | 441 |
+| idle vacuum | 541 |  | 98 | 675 |  | 1148 | 251 |
+| compact |  |  |  | 971 |  | 1029 | 283 |

@@ -34,6 +34,13 @@ These are three runs of the command each, in a debug build, on one node of our s
 
 So files cost little, but each that has a dead row takes a put. No run took over 240 MB of memory.
 
+In [a release build](runs/release-0.4.0.md#python-java-and-the-peers), `bench/views.py` gave these seconds for the command, which is the only way to export. PyIceberg's plans had the right count of rows.
+
+| Median / worst | As loaded | With a key deleted in every file |
+|---|---|---|
+| 200 rows in one file, five times | 1.0 / 1.2 | 1.2 / 1.4 |
+| A million rows in 5,000 files, three times | 1.4 / 1.6 | 5.4 / 5.5 |
+
 ## Where it meets other features
 
 The tests are in `python/tests/engines/test_export.py`.

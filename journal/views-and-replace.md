@@ -68,7 +68,23 @@ The build from just before was run on such a lake. It read and appended to other
 
 ## Times
 
-These are medians of five or seven, in ms, on a local cluster of three nodes. The build was a debug one and the machine was several times overloaded, so only neighbours can be compared.
+`bench/views.py` gave these medians in ms, in [a release build](runs/release-0.4.0.md#python-java-and-the-peers) on the `s3` profile with no relay. Each is of five calls, or of three at 30 million rows. Python's create and replace leave the table empty.
+
+| | Rows | Create a view | A sum of the table | Through the new view | Create | Replace |
+|---|--:|--:|--:|--:|--:|--:|
+| Python | 100 | 661 | | | 359 | 501 |
+| | 1,000,000 | 697 | | | 354 | 431 |
+| | 30,000,000 | 702 | | | 454 | 482 |
+| SQL | 100 | 778 | 71 | 512 | 549 | 853 |
+| | 1,000,000 | 757 | 65 | 478 | 915 | 904 |
+| | 30,000,000 | 660 | 78 | 611 | 2,049 | 2,242 |
+| The command | 100 | 1,349 | 244 | 481 | 1,284 | 899 |
+| | 1,000,000 | 1,269 | 337 | 662 | 1,614 | 1,100 |
+| | 30,000,000 | 1,297 | 433 | 730 | 2,686 | 2,482 |
+
+A view's first read takes 0.2 to 0.5 s longer than its table's. Its later reads were not timed.
+
+The next are medians of five or seven, in ms, on a local cluster of three nodes. The build was a debug one and the machine was several times overloaded, so only neighbours can be compared.
 
 | | Rows | `CREATE VIEW` | A sum of the table | Through a view | `CREATE TABLE AS` | A replace |
 |---|---|---|---|---|---|---|

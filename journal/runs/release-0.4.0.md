@@ -45,6 +45,58 @@ Earlier, three alternate runs of 8 s took appends' p99 from `6b38455c` to `a32d8
 | `corvid` | 185 to 214 | 165 to 191 |
 | `tenfold-lake` | 549, 407, a collapse | 374, 374, 689 |
 
+## The other workloads
+
+These are one run each of `b1240ed5`, with [the commands of the manual](../../docs/performance.md#method). There was no time to run 0.3.0 beside them, or to repeat them.
+**The host starved the first two rounds.** `ceiling`, `overload-writers` and `tenfold` did far worse than [before](first-calls.md), and these runs cannot tell whether the host or the code is the cause.
+
+| Round, and the host's wait | | p50 / p99 / p99.9 / longest | Warm p99 | First commits | Unsaved | $ a million | The store's put | |
+|---|---|---|--:|--:|--:|--:|---|---|
+| 695 s in 251 | `storm`, no hedging | 99 / 365 / 458 / 473 | 354 | 389 | 0 | 0.93 | 42 / 140 | |
+| | `storm-harsh` | 52 / 156 / 232 / 311 | 155 | 250 | 0 | 2.94 | 42 / 5,026 | Cleanup did nothing |
+| | `storm-bucket` | 324 / 1,146 / 1,436 / 1,687 | 693 | 1,553 | 0 | 16.8 | 41 / 161 | 488 after the first 5 s; a new process 1,068 |
+| | `subscribers` | 69 / 181 / 195 / 217 | 160 | 204 | 0 | 2.68 | 47 / 186 | Subscribers 94 / 298 |
+| | `ceiling` | Never | | | **24,622** | 11.0 | 43 / 120 | It saved 600 a second of 2,002 |
+| | `overload-writers --rate 1200` | 4,840 / never | | | **972** | 8.61 | 37 / 148 | It saved 1,256 a second of 1,542, with no shortfall and no refusal, and did not recover |
+| 1,105 s in 325 | `tenfold` | 2,958 / 8,295 / never | 8,340 | 248 | **118** | 0.73 | 108 / 530 | 11% of compactions were refused; the harness's own lag was 41 |
+| | `transactions` | 1,887 / 5,189 / 6,244 / 7,239 | | 4,968 | 0 | 4.22 | 66 / 191 | It saved 2,700 a second |
+| | `transactions-pair` | 206 / 426 / 565 / 621 | | 599 | 0 | 3.01 | 46 / 162 | |
+| | `fleet-tenth` | 99 / 236 / 303 / 508 | 180 | 400 | 0 | 16.2 | 44 / 182 | Transactions 464, first reads 265, later reads 130, subscribers 518 |
+| 1 s | `changes` | 56 / 189 / 256 / 272 | | 186 | 0 | 4.25 | 47 / 187 | A scan 1,766 at rest and 2,674 under load; one key read 16 MB too much |
+| 10 s | `merges` | 52 / 248 / 419 / 449 | | 154 | 0 | 3.65 | 42 / 153 | Every statement landed, in up to 2.4 times its time at rest. Cleanup did nothing |
+
+## Python, Java and the peers
+
+The Python package is the release's wheel, built from `ff261e03` with "Wait for the logs of the tables that a transaction has opened". The store and the jar are of `321df2be`.
+Three rounds each ran `bench/peers/run.py commits --writers 100 --seconds 20 --drain 5`, whose lines are in [peers.jsonl](peers.jsonl), and then `storm-java` with the main job's settings. The host's wait was 29, 13 and 331 s.
+
+| `storm-java`, all saved | p50 | p99 | p99.9 | Warm p99 | First commits |
+|---|---|---|---|---|---|
+| | 55, 55, 98 | 139, 154, 673 | 256, 246, 862 | 126, 118, 272 | 282, 256, 916 |
+
+TPC-H at scale 1 (`bench/peers/queries.py`) ran while the host's wait was 212 s in 95. These are seconds.
+
+| | First pass | Again | MB read |
+|---|---|---|---|
+| Ledgerline | 5.63, 4.76, 4.79 | 2.79, 2.82, 2.65 | 150 to 169 |
+| DuckLake | 6.07, 5.89, 5.59 | 3.86, 3.45, 3.28 | 209 |
+
+The rest used the store of `b1240ed5`, on a quiet host. Scripts ran at the same time, each on its own store, and took under four cores in all on average.
+[Everyday calls](../everyday-calls.md#release-040), [the catalog](../cheap-loads.md#figures), [views and replaces](../views-and-replace.md#times) and [exports](../export.md#what-it-takes) are in their own entries. This is `bench/access.py`, with 3,000 users and 2,000 tables:
+
+| | Median / p99 |
+|---|---|
+| A warm load by a user, and by the shared token | 24 / 80, and 26 / 72 |
+| A user's first load, with a loan | 26 / 73 |
+| A listing by a user, and by the shared token | 60 / 105, and 61 / 93 |
+| A refused load | 60 / 104 |
+| A new handle's listing with no grants, and with 15,098 | 126 / 166, and 155 / 184 |
+| A grant by Python, SQL and the command: medians | 124, 112, 298 |
+| A revocation | 746, 737, 919 |
+
+An earlier run of `access.py` and `views.py`, on a busy host, was stopped for lack of time after 107 s. Its listings took 111 and 127, its grants 113, 111 and 304, and its revocations 733, 741 and 969.
+Its views were created in 650 to 1,280, and its replaces took 495 to 915.
+
 ## Overload, failover and a quiet table
 
 0.4.0 is `b587111c`. Each is `bench/series "NAME --duration N --set history.commits=20000 --set drain_s=3"`, but `quiet` has only `--duration`. The host's wait was 1 to 3 s in each round.
