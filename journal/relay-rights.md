@@ -84,3 +84,18 @@ Its leader coordinates whole transactions with its own credentials, so a post ne
 Changes of names and verdicts are posted without a permit, and the board lies in the same folder. So the right to write `lake/inbox/` is still a right to the lake log.
 A permit for those was not built: a writer of an earlier release cannot be told to keep such a request, and has no other way past a relay that holds the log.
 `the_right_to_write_the_lakes_inbox_is_no_right_to_its_log` is expected to fail.
+
+## A voucher that was sent in vain
+
+That change made an outside case fail, in which 160 handles make their first commits together. Its mock checks no signature, and lets a key take one write a second.
+A refused read no longer stopped the writers' vouchers. The relay sent each beside its test of a wrong signature, so the put succeeded, counted for nothing, and took the key's turn from the caller's own permit.
+
+Now a relay sends no voucher until that test has passed, which costs its first callers one round. The slowest of the 160 commits, in three alternate runs on a busy machine:
+
+| Build | Seconds |
+|---|---|
+| Before both changes | 1.4, 1.4, 1.1 |
+| With the first | 2.6, 2.7, 5.4 |
+| With both, less optimised | 1.3, 1.0, 1.3 |
+
+Some puts of permits still get a 429, as they did before both. Why was not traced.

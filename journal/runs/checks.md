@@ -2,13 +2,22 @@
 
 ## The last check of 0.4.0
 
+**The check is incomplete, and parts of it failed.** No run lost or tore a commit, or gave a wrong answer.
+
+- The outside black-box check has no long run that passed, and one of its four short runs was undecided.
+- 6,300 seeds of the simulation ran on the last rules, where 100,000 were wanted. One mutant of 191 lives.
+- Ten of the project's 23 black-box checks ran in full.
+- Five outside cases fail: two of a far client's speed, two of `resolve`, and one that failed before and is out of date.
+- The installed package has outgrown its limit of 200 MB.
+- Most runs had the release candidate, which lacks four later fixes: `391f5d23`, `1e013bbb`, `c54dcd98` and `749f73b0`.
+- The goal of 10,000 commits a second is missed. `storm` and `corvid` miss their limits narrowly in some runs, and `tenfold-lake` by five to ten times. [Performance](../../docs/performance.md) has each limit that is missed.
+
 ### The outside black-box check
 
 **What is open.** Of the five runs on the release candidate, three passed, one failed and one was undecided. None was run again.
 
 - **The run of 800 s failed:** a vacuum took longer than the 150 s that the check allows a call. So this release has no long run that passed.
 - **The first load with no relay was undecided,** by a fault of the part that falsifies the record.
-- Three fixes came after the candidate, and no run had them: `391f5d23`, `1e013bbb` and `c54dcd98`.
 - [17 of the 31 new promises](../reviews/promises.md#the-promises-of-040) have no rule in any such check, and 7 have one only for a part.
 - No `INSERT` survived an overwrite, and no copier was refused as a guest, so those two rules rest on their lies. Short retention was not run, nor streams for 800 s.
 
@@ -92,6 +101,50 @@ With no switch on, six seeds gave the same counts as the plain build. As in the 
 
 **Three brief open parts with an append.** The parts are alike, so "Try the model's three brief open parts with an append, in one order of ids" lets them reach their table in only one of their six orders. It was stopped after 26 processor minutes and 1.8 GB, with no broken promise and no end. The next commit takes it out, and the two smaller cases stay.
 A faster allocator and digest, and one more remembered step, took `open-brief-passing` from 12.3 s of processor time to 7.5, in one run each. So the subject "Halve the time" of that commit says too much.
+
+### The outside cases, the project's own checks and older releases
+
+These ran once each, beside the runs above. The model that ran them wrote three of the late fixes, and none of the rest.
+
+| Outside cases of bugs | `b587111c`, unchanged | The candidate, carried over |
+|---|---|---|
+| Those found at `e26faa0a` | 59 of 64 | 62 of 64 |
+| Those found at `7a2b1bb6` | 275 of 286 | 282 of 286 |
+| Older ones, less eight that skip | 318 of 321 | 320 of 321 |
+
+| Cases that failed | Why | Since |
+|---|---|---|
+| Two of a client 250 ms away, on both builds | An `INSERT` took up to 6.4 s, where 5 are allowed, and up to 5.5 with no stream | **Open** |
+| Two of `resolve`, on both | Known bugs | **Open** |
+| One of a lost floor, on both | It copies a floor that `repair` now writes | As at `e26faa0a` |
+| Three of dynamic overwrites | A fix had changed the class of their refusal | Mended in `ec533257` |
+| One of PyIceberg's older snapshots, on both | A version that only another engine had loaded [was missing](../cheap-loads.md) | Mended in `391f5d23`, on which it passes |
+| One of 160 first commits, on the candidate | [A new slowdown](../relay-rights.md#a-voucher-that-was-sent-in-vain) | Mended in `749f73b0`, on which it passed six times of six |
+| Five of imports, one of a yield and two of a key's two rows | They go by promises that have changed | Carried over, and [read by another](../reviews/loosened-tests.md#a-second-reading-before-040) |
+| Two of a vacuum by 0.1.0 | That build was not yet there | They pass |
+
+| The project's own check, in full | Build | Seed | Result |
+|---|---|--:|---|
+| `shards` | `b587111c` | 991545 | Passed |
+| `subscribers` | `b587111c` | 820463 | Passed |
+| `vouchers` | `b587111c` | 200352 | Passed |
+| `lake` | The candidate | 756317 | Passed |
+| `faces` | The candidate | 577109 | Passed |
+| `sequences` | The candidate | 935887 | Passed |
+| `losses` | The candidate | 831228 | Passed |
+| `openings` | The candidate | 49794 | Passed |
+| `rows` | The candidate | 827190 | Passed |
+| `backups` | The candidate | 191010 | Passed |
+
+The others ran only in the short forms that `make test` has, if they have one.
+
+On `391f5d23`, unoptimised builds of the three older releases passed all 18 cases of `scripts/check-releases`. The examples in the documents of `e26faa0a`, and its `pipeline.py`, ran with no change.
+
+**`make check-wheel` failed on size.** In a fresh clone of `63dcee3e`, the wheel had 82 MB, and ran the README's example, the demo and 2,000 commits by 50 writers outside the checkout. But it installs as 219 MB, where the check allows 200. The check stops there, so the git URL was not tried.
+`make demo` passed in a fresh clone of `749f73b0`: all 9,041 commits were found, and all 314 reads were right.
+
+`make test` in a fresh clone of `391f5d23` **failed two tests,** at a load of 120 to 370. Azurite reset a connection. It closes an idle one after 5 s, which is the likely cause, and it now keeps them for two minutes.
+And a DuckDB transaction in a test was refused as over four seconds old, which is a known limit. With less beside it, `make test` then passed in a fresh clone of `749f73b0`, in 25 minutes.
 
 ## The outside check, after vouchers and closings by message
 

@@ -48,7 +48,7 @@ Earlier, three alternate runs of 8 s took appends' p99 from `6b38455c` to `a32d8
 ## The other workloads
 
 These are one run each of `b1240ed5`, with [the commands of the manual](../../docs/performance.md#method). There was no time to run 0.3.0 beside them, or to repeat them.
-**The host starved the first two rounds.** `ceiling`, `overload-writers` and `tenfold` did far worse than [before](first-calls.md), and these runs cannot tell whether the host or the code is the cause.
+**The host starved the first two rounds.** `ceiling`, `overload-writers` and `tenfold` did far worse than [before](first-calls.md), and these runs cannot tell whether the host or the code is the cause. [Later runs](#the-last-fixes) show that the last fixes are not, for `ceiling`.
 
 | Round, and the host's wait | | p50 / p99 / p99.9 / longest | Warm p99 | First commits | Unsaved | $ a million | The store's put | |
 |---|---|---|--:|--:|--:|--:|---|---|
@@ -150,3 +150,16 @@ The changes let a maintainer keep its keys, and let resolves pass an overloaded 
 | First reads' p50 | Never, 1,574 | Never, never |
 | The store's put, p99 | 466, 636 | 673, 1,031 |
 | The host's wait | 13, 6 | 5, 3 |
+
+## The last fixes
+
+`b587111c` and the final source, `749f73b0`, ran three times in turn, with `--set history.commits=5000 --set drain_s=3`. `ceiling` lasted 10 s, and the others 8. The machine waited for its host's cores for 27, 22 and 82 s in the first's runs, and for 21, 52 and 36 in the second's. No run was void.
+
+| | `b587111c` | `749f73b0` |
+|---|---|---|
+| `storm`, appends' p99 in ms | 129, 135, 154 | 141, 146, 158 |
+| `corvid`, the same | 190, 174, 210 | 172, 190, 208 |
+| `ceiling`, saved a second of 2,000 | 1,192, 1,368, 1,184 | 1,627, 1,176, 1,482 |
+| `ceiling`, left unsaved | 3,418, 1,626, 4,037 | 0, 3,421, 1,074 |
+
+Both builds fall behind in `ceiling` on this host, so the last fixes did not cause that. `storm` was 4 to 12 ms slower in each pair, which is less than either build's spread. These runs are mostly first calls, and each relay's first now [waits one round more](../relay-rights.md#a-voucher-that-was-sent-in-vain), which may be the cause.
