@@ -50,6 +50,7 @@ pub mod namespaces;
 mod notes;
 pub mod outside;
 mod pins;
+mod place;
 mod reading;
 mod replace;
 mod resolve;

@@ -5,7 +5,7 @@ use std::slice;
 use std::time::Duration;
 
 use ledgerline::{
-    Definition, Isolation, Lake, Settings, Table, TableId, TableView, Token, Transaction,
+    Definition, Isolation, Lake, Settings, Table, TableId, TableView, Time, Token, Transaction,
     TransactionTable, Version,
 };
 use ledgerline_data::evolve;
@@ -56,6 +56,15 @@ pub enum Call {
     IsUndone {
         table: Named,
         version: Version,
+    },
+    TimeOf {
+        table: Named,
+        version: Version,
+    },
+    CheckPlace {
+        table: Named,
+        version: Version,
+        time: Option<Time>,
     },
     DropIfUnchanged {
         table: Named,
@@ -136,6 +145,14 @@ impl Call {
             Self::IsUndone { table, version } => {
                 let table = table.table()?;
                 caller.wait(async move { table.is_undone(version).await.map(Value::from) })
+            }
+            Self::TimeOf { table, version } => {
+                let table = table.table()?;
+                caller.wait(async move { Ok(json!(table.time_of(version).await?)) })
+            }
+            Self::CheckPlace { table, version, time } => {
+                let table = table.table()?;
+                caller.wait(async move { table.check_place(version, time).await.map(Value::from) })
             }
             Self::DropIfUnchanged { table, version } => {
                 let table = table.table()?;

@@ -144,17 +144,19 @@ impl Table {
     }
 
     async fn view_of_place(&self, name: &str, at: Reached) -> Result<TableView> {
-        const LOST: &str = "that commit was lost with the end of its table's log";
         let Reached { version, time } = at;
-        let why = match self.start_after(Some(version)).await {
-            Ok(view) if time.is_some_and(|it| it != view.log_view().mark.time) => LOST.to_owned(),
-            Err(Error::NotFound(_)) => self.head().await.map(|_| LOST.to_owned())?,
-            Err(Error::Expired(why)) => why,
-            view => return view,
+        let view = self.start_after(Some(version)).await;
+        let is_doubted = match &view {
+            Ok(view) => time.is_some_and(|it| it != view.log_view().mark.time),
+            Err(error) => matches!(error, Error::NotFound(_)),
         };
-        Err(Error::Expired(format!(
-            "the subscriber {name:?} stopped at version {version}, and {why}. {BEGIN_AGAIN}"
-        )))
+        let checked = if is_doubted { self.check_place(version, time).await } else { Ok(()) };
+        checked.and(view).map_err(|error| match error {
+            Error::Expired(why) => Error::Expired(format!(
+                "the subscriber {name:?} stopped at version {version}, and {why}. {BEGIN_AGAIN}"
+            )),
+            error => error,
+        })
     }
 
     /// Ends a place where it lies, and then removes its record. False if either has changed.

@@ -51,6 +51,22 @@ public final class Table {
     return table.call("table", "is_undone").with("version", version).run().asBoolean();
   }
 
+  /** The time of a version's commit. A job stores it beside that version, as its place. */
+  public Instant timeOf(long version) {
+    return Values.time(table.call("table", "time_of").with("version", version).run());
+  }
+
+  /**
+   * Throws {@link ExpiredException}, saying where to go on, if a return to a backup or a repair has
+   * lost the commit that a place names. Expiry and restores refuse nothing.
+   *
+   * @param time that of the version's commit; or null if the place was stored without it
+   */
+  public void checkPlace(long version, Instant time) {
+    Call call = table.call("table", "check_place").with("version", version);
+    call.with("time", time == null ? null : Values.micros(time)).run();
+  }
+
   /** Whether this version took new files from an adopted source. */
   public boolean adoptsFiles(long version) {
     return table.call("table", "adopts_files").with("version", version).run().asBoolean();

@@ -47,6 +47,22 @@ class ChangesTest extends WithLake {
   }
 
   @Test
+  void aPlaceNamesItsCommitByVersionAndTime() throws Exception {
+    Table table = keyed("t");
+    Commit first = table.append(pairs(1, 10));
+    Commit second = table.append(pairs(2, 20));
+    assertThat(table.timeOf(1)).isEqualTo(first.timestamp());
+    table.checkPlace(2, second.timestamp());
+    table.checkPlace(2, null);
+    assertThatThrownBy(() -> table.checkPlace(2, second.timestamp().minusNanos(1000)))
+        .isInstanceOf(ExpiredException.class)
+        .hasMessageContaining("go on after version 1");
+    assertThatThrownBy(() -> table.checkPlace(3, null))
+        .isInstanceOf(ExpiredException.class)
+        .hasMessageContaining("only reached version 2");
+  }
+
+  @Test
   void aSubscriptionStopsWhereTheValuesOfItsColumnsGo() throws Exception {
     Table table = keyed("t");
     table.append(pairs(1, 10));
