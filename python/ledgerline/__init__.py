@@ -5,7 +5,18 @@ from ._convert import lit
 from ._grants import Grant, GrantChange
 from ._lake import Lake, open
 from ._read import Changes, Result, Scan, Snapshot, TableView
-from ._records import Commit, DroppedTable, HistoryEntry, Pin, Settings, Staged, View, WriterState
+from ._records import (
+    Commit,
+    DroppedTable,
+    HistoryEntry,
+    Pin,
+    Restored,
+    Settings,
+    Staged,
+    StoppedJob,
+    View,
+    WriterState,
+)
 from ._reports import (
     AdoptReport,
     BackupReport,
@@ -62,11 +73,13 @@ __all__ = [
     "NotFoundError",
     "Pin",
     "RepairReport",
+    "Restored",
     "Result",
     "Scan",
     "Settings",
     "Snapshot",
     "Staged",
+    "StoppedJob",
     "Subscription",
     "Table",
     "TableView",

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
@@ -62,7 +63,7 @@ class HistoryEntry:
     files_added: int
     files_removed: int
     rows_added: int
-    """How many rows its new files hold."""
+    """How many rows it wrote. A restore counts as an overwrite, and a compaction writes none."""
     bytes_added: int
     rows_deleted: int | None
     """How many rows it deleted or replaced. None if it named them by key, or that has expired."""
@@ -100,6 +101,36 @@ class WriterState:
     """The last batch that was saved."""
     version: int | None
     """The version that saved it."""
+    undone: int | None = None
+    """While a restore has stopped it: the last batch that it had saved, which no longer counts."""
+
+
+@dataclass(frozen=True, slots=True)
+class StoppedJob:
+    """A job whose work a restore has undone. It saves no later work until it is resumed."""
+
+    kind: Literal["writer", "offset", "subscriber"]
+    name: str
+    source: str | None
+    """An offset's source, or the id of the table that a subscriber follows."""
+    reached: int | None
+    """The batch, the offset or the followed table's version that it had reached."""
+    goes_back_to: int | None
+    """The same as of the restored version. None if it had saved nothing, or that is not known."""
+    is_known: bool
+    """False if the restored version was only pinned, and the history around it has expired."""
+
+    @classmethod
+    def _all(cls, listed: str) -> tuple[StoppedJob, ...]:
+        return tuple(cls(**job) for job in json.loads(listed))
+
+
+@dataclass(frozen=True, slots=True)
+class Restored(Commit):
+    """The commit of a restore."""
+
+    stopped: tuple[StoppedJob, ...] = ()
+    """The writers and subscribers whose work it has undone."""
 
 
 @dataclass(frozen=True, slots=True)

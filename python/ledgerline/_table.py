@@ -13,7 +13,16 @@ from ._convert import ArrowSchema, Rows
 from ._feed import feed
 from ._interrupts import names_commits
 from ._read import Changes, Scan, TableView
-from ._records import Commit, HistoryEntry, Isolation, Settings, Staged, WriterState
+from ._records import (
+    Commit,
+    HistoryEntry,
+    Isolation,
+    Restored,
+    Settings,
+    Staged,
+    StoppedJob,
+    WriterState,
+)
 from ._reports import CompactReport, VacuumReport, VerifyReport
 from ._subscription import Subscription
 from ._writes import RowWrites
@@ -145,14 +154,29 @@ class Table(RowWrites[Commit]):
         """Uploads rows without adding them. `commit` them within the table's grace period."""
         return Staged(*feed(self._handle.stage(merge_schema), rows, self._handle))
 
-    def restore(self, version: int | TableView, *, labels: _convert.Labels | None = None) -> Commit:
+    def restore(
+        self, version: int | TableView, *, labels: _convert.Labels | None = None
+    ) -> Restored:
         """Makes a new version with the rows and columns of an old one.
 
         It copies only the files that would bring back a deleted row which has since left the table.
+        It stops the named writers and the subscribers whose work it undoes: see `resume_jobs`.
         """
         if not isinstance(version, TableView):
             version = self.at(_convert.whole("version", version))
-        return Commit._of(self._labelled(labels).restore(version._view))
+        fields, stopped = self._labelled(labels).restore(version._view)
+        return Restored(fields[0], _convert.time(fields[1]), *fields[2:], StoppedJob._all(stopped))
+
+    def stopped_jobs(self) -> list[StoppedJob]:
+        """The writers and subscribers that a restore has stopped, and that have yet to go on."""
+        return list(StoppedJob._all(self._handle.stopped_jobs()))
+
+    def resume_jobs(self, *, skip: bool = False) -> list[StoppedJob]:
+        """Takes all the stopped jobs back to the restored version, and gives those that it resumed.
+
+        Started again, they do the undone work anew. With `skip` they go on without it instead.
+        """
+        return list(StoppedJob._all(self._handle.resume_jobs("skip" if skip else "redo")))
 
     def writer_state(self, writer: str) -> WriterState:
         """Where a named writer has got to."""

@@ -69,13 +69,7 @@ impl Table {
     ) -> PyResult<Subscription> {
         let options = SubscribeOptions { after, name, old_rows };
         let table = self.0.get()?;
-        run(py, async {
-            let mut subscription = table.subscribe(options).await?;
-            if let Some(columns) = columns {
-                subscription.select(columns).await?;
-            }
-            Ok(subscription.into())
-        })
+        run(py, table.subscribe_to(columns, options)).map(Subscription::from)
     }
 
     fn subscribers(&self, py: Python<'_>) -> PyResult<BTreeMap<String, u64>> {
@@ -111,8 +105,17 @@ impl Table {
         run(py, self.0.get()?.reset_writer(name)).map(commit)
     }
 
-    fn restore(&self, py: Python<'_>, view: &View) -> PyResult<Commit> {
-        run(py, self.0.get()?.restore_to(view.0.get()?)).map(commit)
+    fn restore(&self, py: Python<'_>, view: &View) -> PyResult<(Commit, String)> {
+        let (saved, stopped) = run(py, self.0.get()?.restore_and_list(view.0.get()?))?;
+        Ok((commit(saved), json(stopped)?))
+    }
+
+    fn stopped_jobs(&self, py: Python<'_>) -> PyResult<String> {
+        json(run(py, self.0.get()?.stopped_jobs())?)
+    }
+
+    fn resume_jobs(&self, py: Python<'_>, how: &str) -> PyResult<String> {
+        json(run(py, self.0.get()?.resume_jobs(variant(how)?))?)
     }
 
     fn compact(

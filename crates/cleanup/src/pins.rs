@@ -127,21 +127,15 @@ pub async fn unpin_where(writer: &Writer, name: &str, id: Option<u64>) -> Result
     let named = lake.state.catalog.pins.get(name).filter(|pin| id.is_none_or(|id| id == pin.id));
     let named = named.ok_or_else(|| no_such_pin(name))?;
     Sent::begin_steps();
-    // The name goes last, so that a second call can finish what a first one began.
-    let unpinned = async {
-        // A maker that died amid a renewal has left its earlier pins too.
-        if let Some(id) = named.renews {
-            release(writer, &NamedPin { id, ..named.clone() }).await?;
+    // The name goes first, so that it never stands for versions which are no longer held.
+    forget(writer, name, named).await?;
+    // A maker that died amid a renewal has left its earlier pins too.
+    for id in named.renews.into_iter().chain([named.id]) {
+        if let Err(error) = release(writer, &NamedPin { id, ..named.clone() }).await {
+            tracing::warn!(%error, "a pin that has lost its name is left for cleanup to release");
         }
-        release(writer, named).await?;
-        forget(writer, name, named).await
-    };
-    unpinned.await.map_err(|error| match error {
-        Error::Unavailable(why) => Error::Indeterminate(format!(
-            "the pin {name:?} may be partly released: unpin it again ({why})"
-        )),
-        error => error,
-    })
+    }
+    Ok(())
 }
 
 /// The pins whose lifetime is not over, by name.
@@ -258,9 +252,11 @@ async fn release(writer: &Writer, named: &NamedPin) -> Result<()> {
 }
 
 async fn forget(writer: &Writer, name: &str, named: &NamedPin) -> Result<()> {
-    let outcome = writer.record(LogId::Lake, Action::ForgetPin(name.to_owned(), named.id)).await?;
+    let doubt = || format!("the pin {name:?} may or may not have been released: unpin it again");
+    let forget = Action::ForgetPin(name.to_owned(), named.id);
+    let outcome = writer.record_or_doubt(LogId::Lake, forget, doubt).await?;
     writer.logs().relabel::<NamedPin>(name, None).await;
-    outcome.map(drop).map_err(|refusal| explain("the lake", refusal))
+    outcome.map_err(|refusal| explain("the lake", refusal))
 }
 
 fn name_taken(name: &str) -> Error {

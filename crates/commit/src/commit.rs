@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all, try_join_all};
+use ledgerline_format::stopped::STOPPED;
 use ledgerline_format::{
     Action, Answer, Basis, Change, CommitId, Definition, Ending, Error, Kind, LogId, Mark, Naming,
     Operation, Proposal, Refusal, Request, Result, Ruling, TableId, Ticket, TxnId, Verdict, Write,
@@ -197,6 +198,32 @@ impl Writer {
             _ => return Err(timed_out()),
         };
         self.0.clients.end(id);
+        Ok(outcome)
+    }
+
+    /// Appends a record that a user has asked for and can ask for again, such as a subscriber's place.
+    /// After any error but `Indeterminate`, which has `doubt` for its text, it is not saved.
+    pub async fn record_or_doubt(
+        &self,
+        log: LogId,
+        action: Action,
+        doubt: impl FnOnce() -> String,
+    ) -> Result<Result<(), Refusal>> {
+        check_limits(&action, None)?;
+        self.objects().prepare_to_write().await?;
+        let id = CommitId::of_record(log, self.0.clients.begin(self.objects()));
+        let (write, delivery) = (Write::new(id.request, action), Delivery::default());
+        let deadline = Instant::now() + self.options().timeout;
+        let deliver = self.deliver_one(log, write, &delivery);
+        let outcome = match self.end_in_time(id, &[log], deadline, &delivery, deliver).await {
+            Ok(Ending::Saved(_)) => Ok(()),
+            Ok(Ending::Refused(_, refusal)) => Err(refusal),
+            Ok(Ending::Forgotten) | Err(Error::CommitUnknown(_)) => {
+                return Err(Error::Indeterminate(doubt()));
+            }
+            Err(error) => return Err(error),
+        };
+        self.0.clients.end(id.request);
         Ok(outcome)
     }
 
@@ -404,6 +431,12 @@ pub fn explain(table: &str, refusal: Refusal) -> Error {
             Error::Unsupported(format!(
                 "{table:?} was adopted from a source with a rule that this write might break: to \
                  write without that rule, remove the table's property {rule:?}"
+            ))
+        }
+        Refusal::Unsupported(lack) if let Some(why) = lack.strip_prefix(STOPPED) => {
+            Error::InvalidInput(format!(
+                "a restore of {table:?} {why}. Run `ledgerline resume {table}` to have its stopped \
+                 jobs do that work again, or add --skip to go on without it"
             ))
         }
         Refusal::Unsupported(_) => Error::Unsupported(message),

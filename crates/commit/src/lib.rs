@@ -50,6 +50,7 @@ pub use inspect::Inspection;
 pub use machine::Notice;
 pub use rebase::{Rebase, Retry};
 pub use redo::Backlog;
+pub use repeat::undone_after;
 pub use route::{Delivery, Local, Route};
 pub use sent::Sent;
 pub use transaction::COORDINATION_TIMEOUT;

@@ -5,15 +5,17 @@
 //! a repeat may fail before any table can say so, since the lake has changed. Its caller must not hear
 //! that error, or it would take the write for unsaved. So every such error passes through here.
 
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use ledgerline_format::conflict::Reason;
+use ledgerline_format::stopped::{Job, Progress};
 use ledgerline_format::{
-    Change, Commit, CommitId, Error, Mark, Refusal, RequestId, Result, TableId, Token, Version,
-    check_write,
+    Change, Commit, CommitId, Error, Mark, Operation, Refusal, RequestId, Result, Stream, TableId,
+    Token, Version, check_write,
 };
 use ledgerline_log::{Head, Log, trimmed};
 
@@ -85,6 +87,15 @@ impl Writer {
     /// What the table's state has against an edit, with every commit so far.
     async fn refusal_of(&self, edit: &Edit) -> Result<Option<Refusal>> {
         let head = self.logs().settled(&self.logs().log(edit.table)).await?;
+        // A dropped table takes no write, but still knows which batches it has saved.
+        let token = edit.change.as_ref().and_then(|it| it.token.as_ref());
+        if let Some(token) = token.filter(|_| head.state.table.dropped)
+            && let Some((last, mark)) =
+                head.state.table.streams.get(&token.name).and_then(|it| it.saved)
+            && last >= token.sequence
+        {
+            return Ok(Some(Refusal::Replayed(last, mark)));
+        }
         Ok(check_write(&head.state, edit.change.as_deref(), edit.basis.as_ref()).err())
     }
 
@@ -109,7 +120,7 @@ impl Writer {
                 state.streams.get(&token.name).is_some_and(|it| it.epoch > token.epoch)
                     && !change.repeats_files_of(state);
             let refusal = |version, reason| explain(&edit.name, Refusal::Conflict(version, reason));
-            let (request, mark) = match find_batch(&log, &head, token).await? {
+            let (request, mark) = match find_batch(&log, &head, token, &edit.name).await? {
                 Some(found) if !is_shut_out => found,
                 // A later instance may have given this number to other rows.
                 Some(found) if is_own(&log, &head, token, found.1).await? => found,
@@ -135,10 +146,16 @@ impl Writer {
             return Ok(());
         };
         let head = self.logs().settled(&self.logs().log(edit.table)).await?;
-        let saved = head.state.table.streams.get(&token.name).and_then(|stream| stream.saved);
-        if saved.is_some_and(|(last, _)| last >= token.sequence) {
-            return Ok(());
+        let saved = head.state.table.fitting_progress(&Job::Writer(token.name.clone())).number();
+        if saved >= Some(token.sequence) {
+            if head.state.table.restores.is_empty() {
+                return Ok(());
+            }
+            // That fails if a restore has undone it.
+            let log = self.logs().log(edit.table);
+            return find_batch(&log, &head, token, &edit.name).await.map(drop);
         }
+        head.state.table.check_batch(token).map_err(|refusal| explain(&edit.name, refusal))?;
         Err(Error::InvalidInput(format!(
             "nothing was added: the batch for {replayed:?} was saved before, but batch {} of {:?} \
              for {:?} was not. Repeat a transaction whole, or give every table a new sequence",
@@ -147,30 +164,82 @@ impl Writer {
     }
 }
 
-/// The commit that saved a writer's batch, or None if the writer skipped that number.
+/// The commit that saved a writer's batch, or None if the writer skipped that number. Fails if a
+/// restore has undone it.
 async fn find_batch(
     log: &Arc<Log>,
     head: &Head,
     token: &Token,
+    table: &str,
 ) -> Result<Option<(RequestId, Mark)>> {
-    let stream = head.state.table.streams.get(&token.name).copied().unwrap_or_default();
-    if let (Some((sequence, mark)), Some(request)) = (stream.saved, stream.request)
-        && sequence == token.sequence
-    {
-        return Ok(Some((request, mark)));
+    let stream = match head.state.table.fitting_progress(&Job::Writer(token.name.clone())) {
+        Progress::Batch(stream) => stream,
+        _ => Stream::default(),
+    };
+    let last = stream.saved.filter(|(sequence, _)| *sequence == token.sequence);
+    let since = last.map_or(stream.reset_at, |(_, mark)| mark.version);
+    let undone = undone_after(log, head, since, Some(&token.name)).await?;
+    let stands = |version: Version| !undone.iter().any(|span| span.contains(&version));
+    let gone = || {
+        Error::InvalidInput(format!(
+            "a restore of {table:?} has undone this batch of the writer {:?}, which has gone on \
+             without it. To save its rows again, send them as a new batch, or reset the writer",
+            token.name
+        ))
+    };
+    match (last, stream.request) {
+        (Some((_, mark)), Some(request)) if stands(mark.version) => {
+            return Ok(Some((request, mark)));
+        }
+        (Some((_, mark)), _) if !stands(mark.version) => return Err(gone()),
+        _ => {}
     }
-    let (first, is_whole) = batch_lies_after(log, head, token).await?;
+    let (first, is_whole) = batch_lies_after(log, head, token, &stands).await?;
     let (first, is_whole) = (first.max(stream.reset_at), is_whole || first <= stream.reset_at);
     let sequence = |commit: &Commit| {
         commit.change.token.as_ref().filter(|t| t.name == token.name).map(|t| t.sequence)
     };
-    match first_commit(log, head, first, |c| sequence(c) >= Some(token.sequence)).await? {
-        Some(commit) if sequence(&commit) == Some(token.sequence) => {
-            Ok(Some((commit.request, commit.mark)))
+    let (mut batches, mut was_undone) = (pin!(log.commits(head, first..=Version::MAX)), false);
+    'search: while let Some(commits) = batches.try_next().await? {
+        for commit in commits.iter().filter(|it| sequence(it) >= Some(token.sequence)) {
+            match (sequence(commit) == Some(token.sequence), stands(commit.mark.version)) {
+                (true, true) => return Ok(Some((commit.request, commit.mark))),
+                (false, true) => break 'search,
+                (is_it, false) => was_undone |= is_it,
+            }
         }
-        _ if is_whole => Ok(None),
-        _ => Err(trimmed()),
     }
+    match (was_undone, is_whole) {
+        (true, _) => Err(gone()),
+        (false, true) => Ok(None),
+        (false, false) => Err(trimmed()),
+    }
+}
+
+/// The versions from `since` on that retained restores have undone, for this writer or for one that
+/// they did not stop. An older release's restore does not say which appends outlived it.
+pub async fn undone_after(
+    log: &Arc<Log>,
+    head: &Head,
+    since: Version,
+    writer: Option<&str>,
+) -> Result<Vec<RangeInclusive<Version>>> {
+    let (mut spans, mut ancestor) = (Vec::new(), Version::MAX);
+    let floor = since.max(head.state.fence.oldest);
+    for restore in Vec::from_iter(head.state.table.restores.iter().rev().copied()) {
+        if restore <= floor || restore > ancestor {
+            continue;
+        }
+        let commits = log.commits(head, restore..=restore).try_concat().await?;
+        let change = &commits.first().ok_or_else(trimmed)?.change;
+        let Operation::Restore(target) = change.operation else { continue };
+        let is_theirs = |job: &Job| matches!(job, Job::Writer(name) if Some(&**name) == writer);
+        let spared =
+            change.restoring.as_ref().filter(|it| !it.stops.iter().any(|it| is_theirs(&it.0)));
+        spans.push(target + 1..=spared.map_or(restore - 1, |it| it.seen));
+        ancestor = target;
+    }
+    Ok(spans)
 }
 
 /// Whether a commit of this writer was made by no later instance. Its last may have expired.
@@ -184,23 +253,13 @@ async fn is_own(log: &Arc<Log>, head: &Head, token: &Token, mark: Mark) -> Resul
     Ok(theirs.is_none_or(|theirs| theirs.epoch <= token.epoch))
 }
 
-async fn first_commit(
-    log: &Arc<Log>,
-    head: &Head,
-    from: Version,
-    wanted: impl Fn(&Commit) -> bool,
-) -> Result<Option<Commit>> {
-    let mut batches = pin!(log.commits(head, from..=Version::MAX));
-    while let Some(commits) = batches.try_next().await? {
-        if let Some(commit) = commits.into_iter().find(&wanted) {
-            return Ok(Some(commit));
-        }
-    }
-    Ok(None)
-}
-
 /// A version from which to look for a writer's batch, and whether it cannot lie any earlier.
-async fn batch_lies_after(log: &Log, head: &Head, token: &Token) -> Result<(Version, bool)> {
+async fn batch_lies_after(
+    log: &Log,
+    head: &Head,
+    token: &Token,
+    stands: &(dyn Fn(Version) -> bool + Sync),
+) -> Result<(Version, bool)> {
     let lowest = head.floors.checkpoint().map_or(1, |floor| floor.number);
     let mut number = head.state.checkpoints.next_number();
     // Replays are nearly always recent, so step back from the head in growing strides.
@@ -215,7 +274,7 @@ async fn batch_lies_after(log: &Log, head: &Head, token: &Token) -> Result<(Vers
         let retired = || Error::Unavailable("cleanup overtook the search; try again".to_owned());
         let root = log.root(checkpoint).await?.ok_or_else(retired)?;
         let saved = root.state.table.streams.get(&token.name).and_then(|stream| stream.saved);
-        if saved.is_none_or(|(sequence, _)| sequence < token.sequence) {
+        if saved.is_none_or(|(it, _)| it < token.sequence) && stands(checkpoint.mark.version) {
             return Ok((checkpoint.mark.version + 1, true));
         }
     }

@@ -101,7 +101,7 @@ impl Writer {
         ending
     }
 
-    async fn end_in_time(
+    pub(crate) async fn end_in_time(
         &self,
         id: CommitId,
         logs: &[LogId],

@@ -210,6 +210,7 @@ pub fn check_write(
         let through = change.scope().map(|scope| scope.through);
         require(through <= basis.map(|basis| basis.version), Refusal::Malformed)?;
         check_change(state, change)?;
+        state.check_jobs(change, basis)?;
     }
     require(basis.is_none() || state.table.exists(), Refusal::NoTable)?;
     state.table.check_replacing(change, basis)?;
@@ -245,7 +246,7 @@ fn check_queue(
         if mine.is_some_and(|mine| mine.replaces_table()) {
             return Err(Obstacle::Blocked(entry.undecided()));
         }
-        let redefines = theirs.redefines();
+        let redefines = theirs.redefines() || theirs.stops_or_resumes();
         if conflict.is_some() || redefines || mine.is_some_and(|mine| may_repeat(mine, theirs)) {
             return Err(Obstacle::Blocked(entry.undecided()));
         }
@@ -324,6 +325,10 @@ fn check_token(state: &State, change: &Change, token: &Token) -> Result<(), Refu
     state.check_room_for_writer(&token.name)?;
     let stream = state.table.streams.get(&token.name).copied().unwrap_or_default();
     let shut_out = Refusal::Conflict(state.table.mark.version, Reason::Epoch);
+    if state.table.is_redone_by(token) && !change.repeats_files_of(&state.table) {
+        return require(token.epoch >= stream.epoch, shut_out);
+    }
+    state.table.check_batch(token)?;
     match stream.saved {
         Some((last, mark)) if last >= token.sequence => Err(Refusal::Replayed(last, mark)),
         _ => {

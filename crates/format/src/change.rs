@@ -12,6 +12,7 @@ use crate::adoption::Adopted;
 use crate::conflict::ahead::Omitted;
 use crate::layout::{self, Area};
 use crate::note::{Author, Note};
+use crate::stopped::{Restoring, Resume};
 use crate::{
     Attached, Bounds, ByKey, Definition, FileId, FileName, Filter, Guard, IdSet, KeySet, LeftOut,
     List, Offsets, Position, Premise, RequestId, RowId, Scope, SetEdit, SupersededAt, Table,
@@ -259,6 +260,12 @@ pub struct Change {
     /// The named writer whose last batch it has the table forget (R24).
     #[serde(skip_serializing_if = "Option::is_none")]
     pub resets: Option<String>,
+    /// In a restore, unless a release up to 0.4.0 made it (R25).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restoring: Option<Arc<Restoring>>,
+    /// Lets the jobs that a restore has stopped go on (R25).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub resumes: Option<Resume>,
     /// Who made it, by their own account.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub by: Option<Author>,

@@ -172,6 +172,7 @@ pub(crate) fn footprint(change: &Change) -> Option<Change> {
         by: None,
         note: None,
         offsets: None,
+        restoring: None,
         imported: None,
         idempotency_key: None,
         guard: None,

@@ -27,6 +27,9 @@ pub struct Digest {
     pub bytes_added: u64,
     /// How many rows it marked dead, unless it named them by key or in a file that was not fetched.
     pub rows_killed: Option<u64>,
+    /// For a restore that counted them: the rows of the restored version, and those that they replaced.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored: Option<(u64, u64)>,
     /// Its named writer and batch.
     pub token: Option<Token>,
     /// All the tables of its transaction.
@@ -86,6 +89,7 @@ impl From<&Commit> for Digest {
                 None => change.by_key.is_none().then_some(0),
                 Some(ids) => ids.get().map(|ids| ids.len().saturating_sub(change.undone)),
             },
+            restored: change.restoring.as_ref().map(|it| it.rows),
             token: change.token.clone(),
             tables: tables.clone(),
             by: change.by.clone(),

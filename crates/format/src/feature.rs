@@ -33,6 +33,9 @@ pub const VIEWS: &str = "views";
 /// A reader feature: the table has been replaced, or one of its writers reset (R24).
 pub const REPLACE: &str = "replace";
 
+/// A writer feature that a table's log may require: a restore has stopped some of its jobs (R25).
+pub const STOPPED_JOBS: &str = "stopped-jobs";
+
 /// The features that this release knows. Tables of the first format list those from [`UNDROP`] on,
 /// which in the second format every table has.
 const KNOWN: &[&str] = &[
@@ -44,6 +47,7 @@ const KNOWN: &[&str] = &[
     DATED_RESOLVES,
     GRANTS,
     SHARDED_RESOLVES,
+    STOPPED_JOBS,
     UNDROP,
     "offsets",
     "carried-files",

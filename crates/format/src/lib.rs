@@ -56,6 +56,7 @@ mod shards;
 mod site;
 mod sql_view;
 mod state;
+pub mod stopped;
 pub mod subscriber;
 mod table;
 mod tail;

@@ -35,7 +35,7 @@ impl From<Mark> for Reached {
 }
 
 /// Whose place an offset is.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PlaceKey {
     /// The table that the subscriber follows.
     pub table: TableId,
@@ -46,7 +46,7 @@ pub struct PlaceKey {
 }
 
 impl PlaceKey {
-    fn parse(source: &str) -> Option<Self> {
+    pub(crate) fn parse(source: &str) -> Option<Self> {
         let (table, rest) = source.split_once('/')?;
         let (name, id) = rest.rsplit_once('/')?;
         Some(Self { table: TableId(hex(table)?), id: hex(id)?, name: name.to_owned() })
@@ -112,7 +112,7 @@ impl Table {
     }
 
     /// The subscribers with an offset here that have this one's table and name.
-    fn namesakes(&self, key: &PlaceKey) -> impl Iterator<Item = PlaceKey> {
+    pub(crate) fn namesakes(&self, key: &PlaceKey) -> impl Iterator<Item = PlaceKey> {
         let entries = self.place_entries(format!("{}/{}/", key.table, key.name));
         entries.filter_map(|(source, _)| PlaceKey::parse(source).filter(|it| it.name == key.name))
     }

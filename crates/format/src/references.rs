@@ -165,6 +165,8 @@ impl Change {
             is_row_by_row: _,
             premise: _,
             resets: _,
+            restoring: _,
+            resumes: _,
         } = self;
         // In the order in which they take effect.
         let sets = [

@@ -9,7 +9,7 @@ use crate::conflict::Reason;
 use crate::feature::REPLACE;
 use crate::place::Reached;
 use crate::subscriber::WRITER;
-use crate::{Basis, Change, Operation, Refusal, Stream, Table};
+use crate::{Basis, Change, Operation, Refusal, Stream, Table, Version};
 
 /// What a replace is said to lack while its table holds places. Every release can read that refusal.
 pub const NO_PLACES: &str = "no-places";
@@ -83,10 +83,10 @@ impl Table {
     }
 
     /// Forgets a writer's last batch. An instance that has claimed the name is shut out.
-    pub(crate) fn reset_writer(&mut self, name: &str) {
+    pub(crate) fn reset_writer(&mut self, name: &str, reset_at: Version) {
         if let Some(stream) = self.streams.get_mut(name) {
             let epoch = stream.epoch.saturating_add(u64::from(stream.epoch > 0));
-            *stream = Stream { epoch, reset_at: self.mark.version, ..Stream::default() };
+            *stream = Stream { epoch, reset_at, ..Stream::default() };
         }
     }
 }

@@ -7,6 +7,7 @@ use imbl::{OrdMap, OrdSet};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use crate::stopped::{Job, Progress};
 use crate::subscriber::Subscriber;
 use crate::{
     Change, ColumnId, Commit, Definition, FileId, FileName, Lag, LastResolve, Lock, Mark,
@@ -91,6 +92,12 @@ pub struct Table {
     /// The writers' places in their sources.
     #[serde(default, skip_serializing_if = "OrdMap::is_empty")]
     pub offsets: SavedOffsets,
+    /// The jobs whose work a restore has undone, each with the place that fits the table's rows (R25).
+    #[serde(default, with = "pairs", skip_serializing_if = "OrdMap::is_empty")]
+    pub stopped: OrdMap<Job, Progress>,
+    /// The last commit that resumed such jobs.
+    #[serde(default, skip_serializing_if = "crate::change::is_zero")]
+    pub resumed_at: Version,
     /// The named subscribers.
     #[serde(default, skip_serializing_if = "OrdMap::is_empty")]
     pub subscribers: OrdMap<String, Subscriber>,
@@ -166,8 +173,8 @@ impl Table {
 
     /// Leaves out what grows with the number of writers. Replay only adds to those maps.
     pub(crate) fn abridged(&self) -> Self {
-        let (streams, offsets, subscribers, origins, barred) = Default::default();
-        Self { streams, offsets, subscribers, origins, barred, ..self.clone() }
+        let (streams, offsets, stopped, subscribers, origins, barred) = Default::default();
+        Self { streams, offsets, stopped, subscribers, origins, barred, ..self.clone() }
     }
 
     /// Gives a change its version, time and ids.
@@ -186,8 +193,10 @@ impl Table {
         self.mark = mark;
         self.unfilled = self.unfilled_after(&change);
         self.note_files(&change);
-        self.note_effects(request, &change);
-        Commit { mark, request, tables, change, first_file, first_row }
+        self.note_effects(&change);
+        let commit = Commit { mark, request, tables, change, first_file, first_row };
+        self.note_places(&commit);
+        commit
     }
 
     fn note_files(&mut self, change: &Change) {
@@ -208,7 +217,7 @@ impl Table {
         }
     }
 
-    fn note_effects(&mut self, request: RequestId, change: &Change) {
+    fn note_effects(&mut self, change: &Change) {
         let version = self.mark.version;
         if let Some(definition) = &change.definition {
             self.definition = Some(definition.clone());
@@ -220,15 +229,6 @@ impl Table {
         if change.replaces_table() {
             self.replaced_at = version;
         }
-        change.resets.iter().for_each(|writer| self.reset_writer(writer));
-        if let Some(token) = &change.token {
-            let stream = self.streams.entry(token.name.clone()).or_default();
-            stream.epoch = stream.epoch.max(token.epoch);
-            stream.saved = Some((token.sequence, self.mark));
-            stream.request = Some(request);
-            stream.saved_by = Some(token.epoch);
-        }
-        change.offsets.iter().for_each(|offsets| self.move_offsets(offsets));
         if !change.is_blind() {
             self.last_rewrite = version;
         }

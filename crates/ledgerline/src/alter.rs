@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::{DataType, Field};
-use ledgerline_commit::Edit;
+use ledgerline_commit::{Edit, Saved};
 use ledgerline_data::evolve;
 use ledgerline_format::{Basis, Change};
 
@@ -64,6 +64,11 @@ impl Table {
 
     /// Commits a change that was worked out elsewhere. Any but a blind one needs a basis.
     pub async fn commit_change(&self, change: Change, basis: Option<Basis>) -> Result<Commit> {
+        let saved = self.send_change(change, basis).await?;
+        Ok(Commit { replayed: saved.replayed, ..Commit::at(saved.id, saved.marks[0]) })
+    }
+
+    pub(crate) async fn send_change(&self, change: Change, basis: Option<Basis>) -> Result<Saved> {
         let redefines = change.definition.is_some();
         // A writer may do some upkeep in passing, which is no part of its own work.
         let note = self.lake.note().filter(|_| change.operation != Operation::Resolve);
@@ -74,10 +79,7 @@ impl Table {
         if redefines && result.is_ok() || result.as_ref().is_err_and(is_out_of_date) {
             self.learn_definition().await;
         }
-        result.map(|saved| Commit {
-            replayed: saved.replayed,
-            ..Commit::at(saved.id, saved.marks[0])
-        })
+        result
     }
 
     /// Writes use the last definition seen, and a commit through a relay shows this process none.

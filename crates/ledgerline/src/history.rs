@@ -5,6 +5,7 @@ use std::slice;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
+use ledgerline_commit::undone_after;
 use ledgerline_data::Weighed;
 use ledgerline_format::note::{Author, Note};
 use ledgerline_format::{Change, Digest};
@@ -32,7 +33,7 @@ pub struct HistoryEntry {
     pub files_added: u64,
     /// How many files it removed.
     pub files_removed: u64,
-    /// How many rows its new files hold.
+    /// How many rows it wrote. A restore counts as an overwrite of the whole table, and a compaction writes none.
     pub rows_added: u64,
     /// How long its new files are.
     pub bytes_added: u64,
@@ -63,6 +64,12 @@ impl HistoryEntry {
     fn new(table: TableId, commit: Digest) -> Self {
         let [user, host] = commit.by.as_ref().map(Author::parts).unwrap_or_default();
         let Note { statement, labels } = commit.note.as_deref().cloned().unwrap_or_default();
+        let (rows_added, rows_deleted) = match (commit.operation, commit.restored) {
+            (Operation::Compact, _) => (0, Some(0)),
+            (Operation::Restore(_), Some((added, removed))) => (added, Some(removed)),
+            (Operation::Restore(_), None) => (0, None),
+            _ => (commit.rows_added, commit.rows_killed),
+        };
         Self {
             version: commit.mark.version,
             timestamp: commit.mark.time,
@@ -70,9 +77,9 @@ impl HistoryEntry {
             operation: commit.operation,
             files_added: commit.files_added,
             files_removed: commit.files_removed,
-            rows_added: commit.rows_added,
+            rows_added,
             bytes_added: commit.bytes_added,
-            rows_deleted: commit.rows_killed,
+            rows_deleted,
             writer: commit.token,
             tables: commit.tables.to_vec(),
             user: user.map(str::to_owned),
@@ -118,16 +125,8 @@ impl Table {
     /// Whether the table stands restored to a version before this one. Only retained restores count.
     pub async fn is_undone(&self, version: Version) -> Result<bool> {
         let head = self.head().await?;
-        let (mut ancestor, floor) = (Version::MAX, version.max(head.state.fence.oldest));
-        for &restore in head.state.table.restores.iter().rev() {
-            if floor < restore
-                && restore <= ancestor
-                && let Operation::Restore(to) = self.change_at(&head, restore).await?.operation
-            {
-                ancestor = to;
-            }
-        }
-        Ok(ancestor < version)
+        let spans = undone_after(&self.lake.logs().log(self.id), &head, version, None).await?;
+        Ok(spans.iter().any(|span| span.contains(&version)))
     }
 
     /// Whether this version took new files from an adopted source. It stands for all the source's

@@ -64,6 +64,7 @@ mod split;
 mod sql_views;
 mod stage;
 mod statement;
+mod stopped;
 mod stored_rows;
 mod subscribe;
 mod table;
@@ -104,6 +105,7 @@ pub use ledgerline_data::{
 };
 pub use ledgerline_format::conflict::Reason;
 pub use ledgerline_format::note::Note;
+pub use ledgerline_format::stopped::Resume;
 pub use ledgerline_format::{
     Bounds, CommitId, Definition, Error, Filter, Isolation, Kind, LiveFile, Move, NotRedone,
     Offsets, Operation, Result, SqlView, TableId, Time, Token, Version,
@@ -125,6 +127,7 @@ pub use split::Split;
 pub use sql_views::NamedView;
 pub use stage::Staged;
 pub use statement::{Alone, Extent, Run, Statement};
+pub use stopped::StoppedJob;
 pub use subscribe::{SubscribeOptions, Subscription};
 pub use table::{Commit, Table};
 pub use transaction::{Transaction, TransactionTable};

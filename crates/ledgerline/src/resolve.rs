@@ -107,7 +107,7 @@ impl Table {
     }
 
     /// Shuts out the writers that do not know a feature. They would drop its fields.
-    async fn require(&self, feature: &str) -> Result<()> {
+    pub(crate) async fn require(&self, feature: &str) -> Result<()> {
         if self.last_head().await?.state.required.has(feature) {
             return Ok(());
         }

@@ -6,14 +6,15 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline_commit::explain;
+use ledgerline_commit::{Rebase, Saved, explain};
 use ledgerline_data::evolve;
+use ledgerline_format::stopped::{Restoring, Undoing};
 use ledgerline_format::{Basis, Change, DataFile, FileId, Filter, IdSet, Refusal, RowId, conflict};
 use ledgerline_manifest::{attach_edit, attach_ids};
 
 use crate::{
-    Commit, Isolation, LiveFile, Operation, Reason, Result, Table, TableView, Target, Version,
-    invalid,
+    Commit, Isolation, LiveFile, Operation, Reason, Result, StoppedJob, Table, TableId, TableView,
+    Target, Version, invalid,
 };
 
 const PARTED_AT_ONCE: usize = 4;
@@ -24,14 +25,20 @@ impl Table {
     /// Makes a new version with the rows and columns of an old one.
     ///
     /// It copies only the files that would bring back a deleted row which has since left the table.
-    /// Its rows are counted as those of an overwrite of the whole table are.
+    /// Its rows are counted as those of an overwrite of the whole table are. It
+    /// [stops](Self::stopped_jobs) the named writers and the subscribers whose work it undoes.
     pub async fn restore(&self, version: Version) -> Result<Commit> {
         let restore = async { self.restore_own(&self.view(Target::Version(version)).await?).await };
-        self.or_repeat(Box::pin(restore).await).await
+        self.or_repeat(Box::pin(restore).await.map(|(commit, _)| commit)).await
     }
 
     /// Like [`Self::restore`], for a version that is open already, such as a pinned one.
     pub async fn restore_to(&self, then: &TableView) -> Result<Commit> {
+        self.restore_and_list(then).await.map(|(commit, _)| commit)
+    }
+
+    /// The same, and the jobs that it has stopped.
+    pub async fn restore_and_list(&self, then: &TableView) -> Result<(Commit, Vec<StoppedJob>)> {
         let another = || invalid("a table can be restored only to a version of its own");
         if then.table().id != self.id {
             return Err(another());
@@ -44,40 +51,30 @@ impl Table {
             }
             self.restore_own(&own).await
         };
-        self.or_repeat(Box::pin(restore).await).await
+        match Box::pin(restore).await {
+            Err(error) => Ok((self.or_repeat(Err(error)).await?, Vec::new())),
+            restored => restored,
+        }
     }
 
-    fn restore_own<'a>(&'a self, then: &'a TableView) -> BoxFuture<'a, Result<Commit>> {
+    fn restore_own<'a>(
+        &'a self,
+        then: &'a TableView,
+    ) -> BoxFuture<'a, Result<(Commit, Vec<StoppedJob>)>> {
         Box::pin(async move {
-            let (mut now, mut wanted) = futures::try_join!(self.latest(), Contents::of(then))?;
-            if is_across_a_replace(then, &now.0) {
-                self.require_no_places().await?;
+            let mut restore = Restore::begin(self, then).await?;
+            restore.copy().await?;
+            if !restore.jobs.is_empty() {
+                self.prepare_to_stop_jobs().await?;
             }
-            // It replaces the rows of this first look. What is appended later outlives it.
-            let (rows_added, rows_removed) = (wanted.rows(), Some(now.1.rows()));
-            // A restore resolves: the rows that are superseded at its target are dead after it.
-            wanted.dead |= std::mem::take(&mut wanted.superseded);
-            let mut restore = Restore::new(then, &now.0)?;
-            loop {
-                let undoing = Self::undoing_erasures(then, &wanted, &now.1).await?;
-                if undoing.is_empty() && !restore.part_appends(&now.0, &now.1.files).await? {
-                    let commit = self.commit_restore(restore, wanted, now).await?;
-                    return Ok(match commit.replayed {
-                        true => commit,
-                        false => Commit { rows_added, rows_removed, ..commit },
-                    });
-                }
-                now.0.definition().check_writable()?;
-                let copied = ids(&undoing);
-                let (files, dropped) = then.copy_without(undoing, wanted.dead.clone()).await?;
-                wanted.files.retain(|live| !copied.contains(live.id));
-                wanted.dead -= dropped;
-                restore.copies.extend(files);
-                // Had it kept the basis that it began with, any compaction meanwhile would refuse it,
-                // and a busy table could never be restored.
-                now = self.latest().await?;
-                restore.catch_up(&now.0).await?;
+            let saved = self.lake.writer().commit_rebasing(&mut restore).await?;
+            let commit = Commit::of(&saved, self.id, saved.marks[0]);
+            if commit.replayed {
+                return Ok((commit, Vec::new()));
             }
+            let Restoring { rows: (rows_added, removed), stops, .. } = restore.restoring();
+            let list = stops.iter().map(|(job, at)| StoppedJob::new(restore.jobs.now(), job, *at));
+            Ok((Commit { rows_added, rows_removed: Some(removed), ..commit }, list.collect()))
         })
     }
 
@@ -104,46 +101,27 @@ impl Table {
         let revived = wanted.files.iter().filter(is_revived).cloned().collect();
         then.holding(revived, &(&wanted.dead - &now.dead - &now.superseded)).await
     }
-
-    /// Makes the table hold what is `wanted`, the copies, and what was appended meanwhile.
-    async fn commit_restore(
-        &self,
-        restore: Restore,
-        mut wanted: Contents,
-        (now, mut held): (TableView, Contents),
-    ) -> Result<Commit> {
-        held.files.retain(|live| live.first_row < restore.first_appended);
-        let (ids_then, ids_now) = (ids(&wanted.files), ids(&held.files));
-        wanted.files.retain(|live| !ids_now.contains(live.id));
-
-        let objects = self.lake.logs().objects();
-        let (kill, retire, imported) = futures::try_join!(
-            attach_ids(objects, self.id, &wanted.dead - &held.dead),
-            attach_ids(objects, self.id, (&held.dead | &held.superseded) - &wanted.dead),
-            attach_edit(objects, self.id, &held.imported, &wanted.imported),
-        )?;
-        let mut change = Change {
-            revive: wanted.files.into(),
-            remove: ids_now - ids_then,
-            kill,
-            retire,
-            imported,
-            ..restore.change
-        };
-        // The copies' fields go by id, and the log refuses a file from before a name was reused.
-        let revision = change.definition.as_ref().unwrap_or(now.definition()).revision;
-        let copies = restore.copies.into_iter().chain(restore.parted.into_values().flatten());
-        change.add.extend(copies.map(|file| DataFile { revision, ..file }));
-        self.commit_change(change, Some(Basis { version: now.version(), ..restore.basis })).await
-    }
 }
 
 /// A restore under way. While it copies it moves its basis past compactions and resolves. Every
-/// other commit races it from its first look at the table: it is refused, or that commit outlives it.
-struct Restore {
+/// other commit races it from its first look at the table: it is refused, or that commit outlives it,
+/// unless that is an append by a job which it stops.
+struct Restore<'a> {
+    table: &'a Table,
+    then: &'a TableView,
+    wanted: Contents,
+    /// The table at its last look.
+    now: TableView,
+    held: Contents,
     /// All of it that a later basis does not alter.
     change: Change,
     basis: Basis,
+    /// The version of its first look, whose rows it replaces.
+    seen: Version,
+    /// How many rows it brings, and how many that version has.
+    rows: (u64, u64),
+    /// The revision whose fields its copies have.
+    revision: u32,
     /// What it adds in place of the target's files that hold erased rows.
     copies: Vec<DataFile>,
     /// The rows from this one on were appended meanwhile.
@@ -151,13 +129,57 @@ struct Restore {
     /// Copies of those rows, for each file in which a compaction has put them among older ones.
     parted: BTreeMap<FileId, Vec<DataFile>>,
     partings: u32,
+    jobs: Undoing,
+    /// The rows that the jobs which it stops have appended meanwhile.
+    undone: IdSet,
 }
 
-impl Restore {
-    fn new(then: &TableView, now: &TableView) -> Result<Self> {
+impl Rebase for Restore<'_> {
+    fn send(&mut self, lock: Option<u64>) -> BoxFuture<'_, Result<Saved>> {
+        Box::pin(async move {
+            let mut basis = self.basis.clone();
+            if !self.jobs.is_empty() {
+                // A pass must see each append, since it may be a stopped job's.
+                basis.read = Some(Filter::ALL);
+            }
+            let change = Change { lock, ..self.finish().await? };
+            self.table.send_change(change, Some(basis)).await
+        })
+    }
+
+    fn makes_passes_in(&self, _: &str) -> bool {
+        !self.jobs.is_empty()
+    }
+
+    fn pass(&mut self) -> BoxFuture<'_, Result<u64>> {
+        Box::pin(async move {
+            let (from, latest) = (self.basis.version, self.table.view(Target::Latest).await?);
+            if self.catch_up(latest.version()).await? {
+                self.look_again().await?;
+                self.copy().await?;
+            }
+            Ok(self.basis.version - from)
+        })
+    }
+
+    fn tables_to_lock(&self) -> Vec<TableId> {
+        vec![self.table.id]
+    }
+}
+
+impl<'a> Restore<'a> {
+    async fn begin(table: &'a Table, then: &'a TableView) -> Result<Self> {
+        let ((now, held), mut wanted) = futures::try_join!(table.latest(), Contents::of(then))?;
+        let jobs = match is_across_a_replace(then, &now) {
+            true => table.require_no_places().await.map(|()| Undoing::default())?,
+            false => Box::pin(table.undoing(then.version(), now.version())).await?,
+        };
+        let rows = (wanted.rows(), held.rows());
+        // A restore resolves: the rows that are superseded at its target are dead after it.
+        wanted.dead |= std::mem::take(&mut wanted.superseded);
         let operation = Operation::Restore(then.version());
         let mut change = Change { operation, replaces: Some(Filter::ALL), ..Change::default() };
-        if is_across_a_replace(then, now) || !then.definition().reads_like(now.definition()) {
+        if is_across_a_replace(then, &now) || !then.definition().reads_like(now.definition()) {
             let revert = |next: &mut _| {
                 evolve::revert(next, then.definition());
                 Ok(())
@@ -173,39 +195,110 @@ impl Restore {
                 read: is_strict.then_some(Filter::ALL),
                 seen: None,
             },
+            seen: now.version(),
+            // The copies' fields go by id, and the log refuses a file from before a name was reused.
+            revision: change.definition.as_ref().unwrap_or(now.definition()).revision,
+            table,
+            then,
+            wanted,
+            now,
+            held,
             change,
+            rows,
             copies: Vec::new(),
             first_appended: RowId::MAX,
             parted: BTreeMap::new(),
             partings: 0,
+            jobs,
+            undone: IdSet::new(),
         })
     }
 
-    /// Judges the commits up to `now` as a committer would, but for those that only move or mark rows.
-    async fn catch_up(&mut self, now: &TableView) -> Result<()> {
-        let table = now.table();
-        let (log, head) = (table.lake.logs().log(table.id), table.head().await?);
-        let mut batches = log.commits(&head, self.basis.version + 1..=now.version()).boxed();
+    /// Copies files until none that it would keep or bring back has rows that it must not.
+    async fn copy(&mut self) -> Result<()> {
+        loop {
+            let undoing = Table::undoing_erasures(self.then, &self.wanted, &self.held).await?;
+            if undoing.is_empty() && !self.part_appends().await? {
+                return Ok(());
+            }
+            self.now.definition().check_writable()?;
+            let (copied, revision) = (ids(&undoing), self.revision);
+            let (files, dropped) =
+                self.then.copy_without(undoing, self.wanted.dead.clone()).await?;
+            self.wanted.files.retain(|live| !copied.contains(live.id));
+            self.wanted.dead -= dropped;
+            self.copies.extend(files.into_iter().map(|file| DataFile { revision, ..file }));
+            // Had it kept the basis that it began with, any compaction meanwhile would refuse it,
+            // and a busy table could never be restored.
+            self.look_again().await?;
+        }
+    }
+
+    async fn look_again(&mut self) -> Result<()> {
+        (self.now, self.held) = self.table.latest().await?;
+        self.catch_up(self.now.version()).await.map(drop)
+    }
+
+    /// Judges the commits up to a version as a committer would, but for those that only move or mark
+    /// rows. Says whether there were any such.
+    async fn catch_up(&mut self, version: Version) -> Result<bool> {
+        let (table, mut has_upkeep) = (self.table, false);
+        let (log, head) = (table.lake.logs().log(table.id), table.head_through(version).await?);
+        let mut batches = log.commits(&head, self.basis.version + 1..=version).boxed();
         while let Some(commits) = batches.try_next().await? {
+            has_upkeep |= commits.iter().any(|it| it.change.operation.keeps_rows());
             for commit in commits.iter().filter(|it| !it.change.operation.keeps_rows()) {
                 let (mine, read) = (Some(&self.change), self.basis.read.as_ref());
                 // It has no sets yet, so none need be fetched.
                 let reason = conflict::check(mine, read, &commit.change);
-                if let Some(reason) = reason.unwrap_or(Some(Reason::Replaced)) {
+                let resumed = commit.change.resumes.map(|_| Reason::Replaced);
+                if let Some(reason) = reason.unwrap_or(Some(Reason::Replaced)).or(resumed) {
                     let refusal = Refusal::Conflict(commit.mark.version, reason);
                     return Err(explain(table.name(), refusal));
                 }
                 self.first_appended = self.first_appended.min(commit.first_row);
+                if self.jobs.undoes(commit) {
+                    self.undone.insert_range(commit.first_row..commit.next_row());
+                }
             }
         }
-        self.basis.version = now.version();
-        Ok(())
+        self.basis.version = version;
+        Ok(has_upkeep)
     }
 
-    /// Copies the appended rows out of those `files` of `now` that also hold older ones, which the
+    fn restoring(&self) -> Restoring {
+        let rows = (self.rows.0, self.rows.1 + self.undone.len());
+        Restoring { seen: self.seen, rows, stops: self.jobs.stops() }
+    }
+
+    /// The change that makes the table hold what is wanted, the copies, and what was appended meanwhile.
+    async fn finish(&self) -> Result<Change> {
+        let Self { table, wanted, held, .. } = self;
+        let older = held.files.iter().filter(|live| live.first_row < self.first_appended);
+        let ids_now = IdSet::from_iter(older.map(|live| live.id));
+        let objects = table.lake.logs().objects();
+        let (kill, retire, imported) = futures::try_join!(
+            attach_ids(objects, table.id, (&wanted.dead - &held.dead) | &self.undone),
+            attach_ids(objects, table.id, (&held.dead | &held.superseded) - &wanted.dead),
+            attach_edit(objects, table.id, &held.imported, &wanted.imported),
+        )?;
+        let revive = wanted.files.iter().filter(|live| !ids_now.contains(live.id));
+        Ok(Change {
+            add: self.copies.iter().chain(self.parted.values().flatten()).cloned().collect(),
+            revive: revive.cloned().collect(),
+            remove: &ids_now - ids(&wanted.files),
+            kill,
+            retire,
+            imported,
+            restoring: Some(Arc::new(self.restoring())),
+            ..self.change.clone()
+        })
+    }
+
+    /// Copies the appended rows out of the table's files that also hold older ones, which the
     /// restore will remove. Says whether it should look at the table again.
-    async fn part_appends(&mut self, now: &TableView, files: &[LiveFile]) -> Result<bool> {
-        let first = self.first_appended;
+    async fn part_appends(&mut self) -> Result<bool> {
+        let (now, files, first) = (&self.now, &self.held.files, self.first_appended);
         let is_mixed =
             |live: &&LiveFile| live.first_row < first && first <= *live.row_range().end();
         let mut mixed = Vec::from_iter(files.iter().filter(is_mixed).cloned());

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledgerline_commit::{Edit, explain};
+use ledgerline_format::stopped::{Job, Progress};
 use ledgerline_format::{Action, Refusal};
 use serde::Serialize;
 
@@ -17,23 +18,31 @@ const CLAIM_ATTEMPTS: usize = 16;
 pub struct WriterState {
     /// Writes with a lower epoch are refused. 0 until someone claims the name.
     pub epoch: u64,
-    /// The last batch that was saved.
+    /// The last batch that was saved, and that no restore has stopped the writer for undoing.
     pub sequence: Option<u64>,
     /// The version that saved it.
     pub version: Option<Version>,
+    /// While a restore has [stopped](Table::stopped_jobs) it: the last batch that it had saved.
+    pub undone: Option<u64>,
 }
 
 impl Table {
     /// Where a named writer has got to.
     pub async fn writer(&self, name: &str) -> Result<WriterState> {
         check_name(name)?;
-        let stream = self.head().await?.state.table.streams.get(name).copied().unwrap_or_default();
-        let (sequence, version) = stream.saved.map(|(last, mark)| (last, mark.version)).unzip();
-        Ok(WriterState { epoch: stream.epoch, sequence, version })
+        let (table, job) = (&self.head().await?.state.table, Job::Writer(name.to_owned()));
+        let stream = table.streams.get(name).copied().unwrap_or_default();
+        let saved = match table.fitting_progress(&job) {
+            Progress::Batch(fitting) => fitting.saved,
+            _ => None,
+        };
+        let (sequence, version) = saved.map(|(last, mark)| (last, mark.version)).unzip();
+        let undone = table.stopped.get(&job).and(stream.saved).map(|(last, _)| last);
+        Ok(WriterState { epoch: stream.epoch, sequence, version, undone })
     }
 
     /// A writer's offsets, by source, as [its commits](crate::TransactionTable::move_offsets) have
-    /// left them. A restore leaves them alone, as it does a named writer's sequence.
+    /// left them. One that a restore has [stopped](Self::stopped_jobs) can only go back.
     pub async fn offsets(&self, writer: &str) -> Result<BTreeMap<String, u64>> {
         check_name(writer)?;
         let held = self.head().await?.state.table.offsets.get(writer).cloned();

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_format::place::{PlaceKey, Reached};
+use ledgerline_format::stopped::{Job, Progress};
 use ledgerline_format::subscriber::{Subscriber, SubscriberEdit};
 use ledgerline_format::{Error, Offsets, Position, Result, Table, TableId, Version, layout};
 
@@ -41,7 +42,7 @@ pub enum Standing {
     At(Reached),
     /// It is unsubscribed, and its record has yet to be removed.
     Ended,
-    /// Its output is gone, or has lost commits that its record counts on.
+    /// Its output is gone, or has lost commits that its record counts on, or a restore has undone some.
     Lost,
 }
 
@@ -61,12 +62,19 @@ impl Place {
         }
     }
 
+    /// Where it must go back to, if a restore of its output has stopped it.
+    pub fn stopped(&self) -> Option<Progress> {
+        let stopped = &self.output_table()?.stopped;
+        (!stopped.is_empty()).then(|| stopped.get(&Job::Subscriber(self.key.clone())).copied())?
+    }
+
     /// What its record and its output say together.
     pub fn standing(&self) -> Standing {
         let (offset, recorded) = (self.offset(), self.record.reached());
         match offset {
             Some(Reached::ENDED) => Standing::Ended,
             _ if matches!(self.output, Output::Gone) => Standing::Lost,
+            _ if self.stopped().is_some() => Standing::Lost,
             _ if offset.map(|it| it.version) < self.record.follows => Standing::Lost,
             _ => Standing::At(offset.map_or(recorded, |it| it.max(recorded))),
         }
@@ -77,6 +85,10 @@ impl Place {
         match self.standing() {
             Standing::At(reached) => Some(reached.version),
             Standing::Lost if matches!(self.output, Output::Gone) => Some(self.record.version),
+            Standing::Lost if let Some(then) = self.stopped() => {
+                let start = self.record.follows.map_or(self.record.version, |_| 0);
+                Some(then.number().unwrap_or(start))
+            }
             // Its record is past the batches that the output has lost.
             Standing::Lost => Some(self.offset().map_or(0, |it| it.version)),
             Standing::Ended => None,

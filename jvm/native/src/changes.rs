@@ -103,13 +103,8 @@ impl Call {
             Self::Subscribe { table: named, after, old_rows, columns } => {
                 let table = named.table()?;
                 let options = SubscribeOptions { after, name: None, old_rows };
-                let subscription = caller.wait(async move {
-                    let mut subscription = table.subscribe(options).await?;
-                    if let Some(columns) = columns {
-                        subscription.select(columns).await?;
-                    }
-                    Ok(subscription)
-                })?;
+                let subscription =
+                    caller.wait(async move { table.subscribe_to(columns, options).await })?;
                 let (version, waiting) = (subscription.version(), Mutex::default());
                 let held = Subscribed { subscription: Arc::new(subscription.into()), waiting };
                 Ok(json!({ "version": version, "handle": named.lake.hold(held)? }))

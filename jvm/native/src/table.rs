@@ -5,8 +5,8 @@ use std::slice;
 use std::time::Duration;
 
 use ledgerline::{
-    Definition, Isolation, Lake, Settings, Table, TableId, TableView, Time, Token, Transaction,
-    TransactionTable, Version,
+    Definition, Isolation, Lake, Resume, Settings, Table, TableId, TableView, Time, Token,
+    Transaction, TransactionTable, Version,
 };
 use ledgerline_data::evolve;
 use serde::Deserialize;
@@ -85,6 +85,10 @@ pub enum Call {
     ResetWriter {
         table: Named,
         writer: String,
+    },
+    ResumeJobs {
+        table: Named,
+        how: Resume,
     },
     Offsets {
         table: Named,
@@ -173,6 +177,12 @@ impl Call {
             Self::ResetWriter { table, writer } => {
                 let table = table.table()?;
                 caller.wait(async move { table.reset_writer(&writer).await.map(values::commit) })
+            }
+            Self::ResumeJobs { table, how } => {
+                let table = table.table()?;
+                caller.wait(async move {
+                    Ok(table.resume_jobs(how).await?.iter().map(ToString::to_string).collect())
+                })
             }
             Self::Offsets { table, writer } => {
                 let table = table.table()?;

@@ -51,6 +51,8 @@ pub enum Command {
     Adopt(adopt::Adopt),
     /// Make a new version with the rows of an old one.
     Restore(write::Restore),
+    /// Let the writers and subscribers whose work a restore has undone do it again.
+    Resume(write::ResumeJobs),
     /// Rename a table.
     Rename { table: String, new_name: String },
     /// Drop a table. Its files stay until its retention is over.
@@ -135,6 +137,7 @@ impl Command {
             Upsert(_) | Adopt(_) | Undrop(_) | Pin(_) | Unpin { .. } | ResetWriter { .. } => true,
             Grant(_) | Revoke(_) | Group(_) | Export(_) => true,
             Grants(list) => list.confirm,
+            Resume(resume) => !resume.dry_run,
             _ => false,
         }
     }
@@ -163,6 +166,7 @@ impl Command {
             Self::Append(command) => command.append(context).await,
             Self::Upsert(command) => command.run(context).await,
             Self::Restore(command) => command.run(context).await,
+            Self::Resume(command) => command.run(context).await,
             Self::Rename { table, new_name } => write::rename(context, &table, &new_name).await,
             Self::Upgrade(command) => command.run(context).await,
             Self::Drop { table } => write::drop(context, &table).await,

@@ -38,10 +38,7 @@ impl Tail {
             );
         }
         let options = SubscribeOptions { after, name: name.clone(), old_rows };
-        let mut subscription = context.table(&table).await?.subscribe(options).await?;
-        if let Some(columns) = columns {
-            subscription.select(columns).await?;
-        }
+        let mut subscription = context.table(&table).await?.subscribe_to(columns, options).await?;
         subscription.accept(accept.unwrap_or(0));
         let (format, mut last_schema) = (format.or(context.json.then_some(Format::Jsonl)), None);
         loop {

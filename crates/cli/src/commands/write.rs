@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use ledgerline::{CommitId, Error, Missing, Rows, Table, TableOptions, Token};
+use ledgerline::{CommitId, Error, Missing, Resume, Rows, StoppedJob, Table, TableOptions, Token};
 use ledgerline_adopt::{ImportOptions, ImportReport};
 use serde_json::json;
 
@@ -233,10 +233,66 @@ impl Restore {
             Err(Error::NotFound(_)) => then.table().clone(),
             named => named?,
         };
-        let commit = table.restore_to(&then).await?;
-        context
-            .print_commit(format!("restored version {} of {}", then.version(), self.table), commit)
+        let (commit, stopped) = table.restore_and_list(&then).await?;
+        let (name, removed) = (&self.table, commit.rows_removed.unwrap_or_default());
+        let mut text = format!(
+            "restored version {} of {name}: version {}\nIts {} rows take the place of {removed}.",
+            then.version(),
+            commit.version,
+            commit.rows_added
+        );
+        if !stopped.is_empty() {
+            text += &format!(
+                "\n{}\nRun `ledgerline resume {name}` to have them do that work again, or add \
+                 --skip to go on without it.",
+                list_jobs("It has undone the work of these jobs, which are stopped:", &stopped)
+            );
+        }
+        let mut value = commit_json(commit);
+        (value["rows_removed"], value["stopped"]) = (removed.into(), json!(stopped));
+        context.print_saved(value, text)
     }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct ResumeJobs {
+    table: String,
+    /// Let them go on from where they were, without the undone work.
+    #[arg(long)]
+    skip: bool,
+    /// Only list them.
+    #[arg(long)]
+    pub dry_run: bool,
+}
+
+impl ResumeJobs {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let table = context.lake()?.table(&self.table).await?;
+        let mut stopped = table.stopped_jobs().await?;
+        let resumed = match (self.dry_run, self.skip) {
+            (true, _) => Vec::new(),
+            (false, true) => table.resume_jobs(Resume::Skip).await?,
+            (false, false) => table.resume_jobs(Resume::Redo).await?,
+        };
+        stopped.retain(|job| self.dry_run || !self.skip && !job.is_known);
+        let did = match self.skip {
+            true => "These go on without their undone work:",
+            false => "These have gone back. Start them again:",
+        };
+        let left = match self.dry_run {
+            true => "These are stopped:",
+            false => "These stay stopped. Reset or unsubscribe each, or add --skip:",
+        };
+        let lists = [(did, &resumed), (left, &stopped)].into_iter().filter(|it| !it.1.is_empty());
+        let text =
+            lists.map(|(heading, jobs)| list_jobs(heading, jobs)).reduce(|a, b| a + "\n" + &b);
+        let text = text.unwrap_or_else(|| format!("no job of {} is stopped", self.table));
+        context.print_saved(json!({ "resumed": resumed, "stopped": stopped }), text)
+    }
+}
+
+fn list_jobs(heading: &str, jobs: &[StoppedJob]) -> String {
+    jobs.iter().fold(heading.to_owned(), |text, job| format!("{text}\n  {job}"))
 }
 
 pub async fn rename(context: &Context, table: &str, name: &str) -> Result<()> {

@@ -69,12 +69,30 @@ pub struct Subscription {
     follower: Option<Follower>,
     /// On a task of its own, or a caller with a short timeout would begin the same read for ever.
     fetching: Option<Task<(Follower, Result<Vec<Commit>>)>>,
+    /// Whether the drop that is waiting still stands. It has a task for the same reason.
+    checking_drop: Option<Task<bool>>,
+    /// Whether that has found so, and the caller has yet to be told.
+    has_met_drop: bool,
 }
 
 impl Table {
     /// Follows the table, whatever it is renamed to.
     pub async fn subscribe(&self, options: SubscribeOptions) -> Result<Subscription> {
+        self.subscribe_to(None, options).await
+    }
+
+    /// The same, but given `columns` it gives only those and the key's, and stops only where one of
+    /// those changes.
+    pub async fn subscribe_to(
+        &self,
+        columns: Option<Vec<String>>,
+        options: SubscribeOptions,
+    ) -> Result<Subscription> {
         let table = self.lake.table_by_id(self.id, self.name());
+        // A new name is saved below, and nothing may refuse the call after that.
+        if let Some(columns) = &columns {
+            table.require_ever_had(columns).await?;
+        }
         let (start, named) = match options.name {
             None => (table.start_after(options.after).await?, None),
             Some(name) => {
@@ -88,7 +106,7 @@ impl Table {
         Ok(Subscription {
             table,
             old_rows: options.old_rows,
-            columns: None,
+            columns,
             accepted: 0,
             named: named.map(|it| Arc::new(it.into())),
             skipping: None,
@@ -99,6 +117,8 @@ impl Table {
             waiting: VecDeque::new(),
             follower: None,
             fetching: None,
+            checking_drop: None,
+            has_met_drop: false,
         })
     }
 
@@ -111,6 +131,22 @@ impl Table {
         columns.iter().find(|name| !names.contains(name)).map_or(Ok(()), |name| {
             Err(Error::NotFound(format!("{:?} has never had a column {name:?}", self.name())))
         })
+    }
+
+    /// Whether a drop still stands, for a subscriber that has been `given` a version.
+    async fn is_last_drop(&self, drop: Mark, given: Version) -> Result<bool> {
+        let logs = self.lake.logs();
+        match logs.settled(&logs.log(self.id)).await {
+            Ok(head) => Ok(head.state.table.mark == drop),
+            // It is purged, so only the lake still knows whether this drop was its last.
+            Err(error @ Error::NotFound(_)) => {
+                match logs.lake().refresh().await?.state.catalog.last_unnamed(self.id) {
+                    Some(last) if last <= drop.time => Ok(true),
+                    _ => Err(purged_under_follower(error, given)),
+                }
+            }
+            Err(error) => Err(error),
+        }
     }
 
     async fn start_after(&self, after: Option<Version>) -> Result<TableView> {
@@ -156,13 +192,6 @@ impl Subscription {
         self.passed.0.version
     }
 
-    /// Has it give only these columns and the key's, and stop only where one of those changes.
-    pub async fn select(&mut self, columns: Vec<String>) -> Result<()> {
-        self.table.require_ever_had(&columns).await?;
-        self.columns = Some(columns);
-        Ok(())
-    }
-
     /// Lets it go on at this version, and at any earlier one. Each such version comes as changes of its
     /// own, even if it has no rows, and a name's place passes it only once those are done.
     pub fn accept(&mut self, version: Version) {
@@ -203,24 +232,22 @@ impl Subscription {
         let only = self.waiting.front().filter(|_| self.waiting.len() == 1);
         let drop = only.filter(|it| it.change.operation == Operation::Drop);
         let Some(drop) = drop.map(|it| it.mark) else { return Ok(()) };
-        let logs = self.table.lake.logs();
-        match logs.settled(&logs.log(self.table.id)).await {
-            Ok(head) if head.state.table.mark != drop => return Ok(()),
-            Ok(_) => {}
-            // It is purged, so only the lake still knows whether this drop was its last.
-            Err(error @ Error::NotFound(_)) => {
-                let last = logs.lake().refresh().await?.state.catalog.last_unnamed(self.table.id);
-                if last.is_none_or(|time| time > drop.time) {
-                    return Err(purged_under_follower(error, self.given));
-                }
+        if !self.has_met_drop {
+            let (table, given) = (self.table.clone(), self.given);
+            let check = || Task::spawn(async move { table.is_last_drop(drop, given).await });
+            let stands = self.checking_drop.get_or_insert_with(check).await;
+            self.checking_drop = None;
+            self.has_met_drop = stands?;
+            if !self.has_met_drop {
+                return Ok(());
             }
-            Err(error) => return Err(error),
         }
         // Its caller may now exit. A place that stays short of the drop only delays the purge.
         self.save_skipped();
-        if let Some(skipping) = self.skipping.take() {
+        if let Some(skipping) = &mut self.skipping {
             skipping.await.ok();
         }
+        (self.skipping, self.has_met_drop) = (None, false);
         Err(Error::NotFound(format!("the table {:?} was dropped", self.table.name())))
     }
 

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use ledgerline_commit::Sent;
 use ledgerline_format::place::Reached;
 use ledgerline_format::subscriber::{Subscriber, SubscriberEdit};
 use ledgerline_format::{Mark, Position};
@@ -119,7 +120,10 @@ impl Named {
             let left = place.clone().after(commit.as_ref().map(|(_, (_, moves))| moves));
             let has_moved = match commit {
                 Some((lake, moves)) => Box::pin(lake.move_place(&place.key, moves)).await?,
-                None => self.edit(&place, place.skipped_to(to)).await?,
+                None => {
+                    Sent::begin_steps();
+                    self.edit(&place, place.skipped_to(to)).await?
+                }
             };
             if has_moved {
                 (self.version, self.left) = (to.version, left);
@@ -230,7 +234,7 @@ impl Named {
                 Ok(Some((place, at)))
             }
             Standing::At(_) | Standing::Ended => Err(self.outrun()),
-            Standing::Lost => Err(lost(&self.name)),
+            Standing::Lost => Err(lost(&place)),
         }
     }
 

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
-use ledgerline_commit::explain;
+use ledgerline_commit::{Sent, explain};
 use ledgerline_format::Refusal;
 use ledgerline_format::place::{PlaceKey, Reached};
+use ledgerline_format::stopped::Job;
 use ledgerline_format::subscriber::{LONGEST_NAME, MOST_SUBSCRIBERS, Subscriber, SubscriberEdit};
 use ledgerline_log::{Output, Place, Standing};
 
@@ -90,7 +91,7 @@ impl Table {
                     return Ok((Start::Saved(place.record), self.view_of_place(name, at).await?));
                 }
                 Standing::Ended => self.edit_subscriber(place.edit(None)).await?,
-                Standing::Lost => return Err(lost(name)),
+                Standing::Lost => return Err(lost(&place)),
             };
         }
         Err(contended(name))
@@ -137,6 +138,7 @@ impl Table {
                 ))),
             };
         }
+        Sent::begin_steps();
         match self.edit_subscriber(SubscriberEdit::new(name.to_owned(), None, Some(record))).await {
             Err(Error::Expired(_)) if after.is_none() => Ok(None),
             is_saved => Ok(is_saved?.then_some((Start::Saved(record), start))),
@@ -161,30 +163,66 @@ impl Table {
 
     /// Ends a place where it lies, and then removes its record. False if either has changed.
     async fn end_subscriber(&self, place: &Place) -> Result<bool> {
+        Sent::begin_steps();
+        let mut has_ended = false;
         if place.standing() != Standing::Ended
             && let Some(moves) = moves_in_output(place, Reached::ENDED)
         {
             match self.lake.move_place(&place.key, moves).await {
+                Ok(true) => has_ended = true,
                 // A table that cannot take this offset takes none from the subscriber either.
-                Ok(true) | Err(Error::InvalidInput(_)) => {}
+                Err(Error::InvalidInput(_)) => {}
                 other => return other,
             }
         }
-        self.edit_subscriber(place.edit(None)).await
+        self.edit_subscriber(place.edit(None)).await.map_err(|error| match error {
+            error if has_ended => in_doubt(&place.key.name, &error.to_string()),
+            error => error,
+        })
+    }
+
+    /// Has a stopped subscriber's record count on no more of this output than a restore has kept.
+    pub(crate) async fn take_record_back(&self, key: &PlaceKey, at: Reached) -> Result<()> {
+        let (logs, name) = (self.lake.logs(), &key.name);
+        for _ in 0..ATTEMPTS {
+            let source = logs.unless_gone(key.table).await?;
+            let record = source.and_then(|it| it.state.table.subscribers.get(name).copied());
+            let is_ahead = |it: &Subscriber| {
+                (it.id, it.output) == (key.id, Some(self.id)) && it.follows > Some(at.version)
+            };
+            let Some(record) = record.filter(is_ahead) else { return Ok(()) };
+            let back = Subscriber {
+                version: at.version,
+                time: at.time,
+                follows: Some(at.version),
+                ..record
+            };
+            let edit = SubscriberEdit::new(name.clone(), Some(record), Some(back));
+            if self
+                .lake
+                .table_by_id(key.table, &key.table.to_string())
+                .edit_subscriber(edit)
+                .await?
+            {
+                return Ok(());
+            }
+        }
+        Err(contended(name))
     }
 
     /// False if the table no longer has the record that the edit replaces.
     pub(super) async fn edit_subscriber(&self, edit: SubscriberEdit) -> Result<bool> {
         let name = &edit.name.clone();
-        match Box::pin(self.lake.writer().record(self.id.into(), edit.into())).await {
-            Ok(Ok(_)) => Ok(true),
+        let doubt = || in_doubt(name, "its record got no answer").to_string();
+        let save = self.lake.writer().record_or_doubt(self.id.into(), edit.into(), doubt);
+        match Box::pin(save).await {
+            Ok(Ok(())) => Ok(true),
             Ok(Err(Refusal::Conflict(..))) => Ok(false),
             Ok(Err(Refusal::Malformed)) => Err(invalid(format!(
                 "{:?} takes {MOST_SUBSCRIBERS} named subscribers at most: unsubscribe some",
                 self.name()
             ))),
             Ok(Err(refusal)) => Err(explain(self.name(), refusal)),
-            Err(Error::Unavailable(why)) => Err(in_doubt(name, &why)),
             Err(error) => Err(error),
         }
     }
@@ -214,7 +252,12 @@ pub(super) fn moves_in_output(place: &Place, to: Reached) -> Option<(TableId, Of
     Some((place.record.output?, head.state.table.moving_place(&place.key, to)))
 }
 
-pub(super) fn lost(name: &str) -> Error {
+pub(super) fn lost(place: &Place) -> Error {
+    if let (Some(then), Output::Live(head)) = (place.stopped(), &place.output) {
+        let output = head.state.table.name.as_deref().unwrap_or("its output");
+        return explain(output, Job::Subscriber(place.key.clone()).refusal(then));
+    }
+    let name = &place.key.name;
     Error::Expired(format!(
         "the place of the subscriber {name:?} was saved in a table that is gone, or that has lost \
          its last commits. {BEGIN_AGAIN}"

@@ -12,7 +12,7 @@ import java.util.Optional;
  * @param timestamp its time
  * @param id its id
  * @param operation such as {@code append} or {@code merge}
- * @param rowsAdded how many rows its new files hold
+ * @param rowsAdded how many rows it wrote
  * @param writer its named writer and batch
  * @param tables the ids of all the tables of its transaction; empty for a commit to one table
  */

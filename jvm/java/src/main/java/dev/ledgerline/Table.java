@@ -1,5 +1,6 @@
 package dev.ledgerline;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -187,6 +188,16 @@ public final class Table {
   /** Forgets a writer's last batch and its offsets, so that the table can be replaced. */
   public Commit resetWriter(String writer) {
     return Commit.of(table.call("table", "reset_writer").with("writer", writer).run());
+  }
+
+  /**
+   * Lets the jobs whose work a restore has undone go on, and describes each.
+   *
+   * @param skip whether they go on without that work; otherwise their places go back, to do it anew
+   */
+  public List<String> resumeJobs(boolean skip) {
+    Call call = table.call("table", "resume_jobs").with("how", skip ? "skip" : "redo");
+    return Values.list(call.run(), JsonNode::asText);
   }
 
   /** A writer's offsets, by source, as {@link TransactionTable#moveOffsets} has left them. */
