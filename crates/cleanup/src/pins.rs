@@ -131,9 +131,12 @@ pub async fn unpin_where(writer: &Writer, name: &str, id: Option<u64>) -> Result
     forget(writer, name, named).await?;
     // A maker that died amid a renewal has left its earlier pins too.
     for id in named.renews.into_iter().chain([named.id]) {
-        if let Err(error) = release(writer, &NamedPin { id, ..named.clone() }).await {
-            tracing::warn!(%error, "a pin that has lost its name is left for cleanup to release");
-        }
+        release(writer, &NamedPin { id, ..named.clone() }).await.map_err(|error| {
+            Error::Indeterminate(format!(
+                "the pin {name:?} is gone, but some of its tables may keep their versions until a \
+                 vacuum releases them ({error})"
+            ))
+        })?;
     }
     Ok(())
 }

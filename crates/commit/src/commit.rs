@@ -433,7 +433,7 @@ pub fn explain(table: &str, refusal: Refusal) -> Error {
                  write without that rule, remove the table's property {rule:?}"
             ))
         }
-        Refusal::Unsupported(lack) if let Some(why) = lack.strip_prefix(STOPPED) => {
+        Refusal::Unsupported(ref lack) if let Some(why) = lack.strip_prefix(STOPPED) => {
             Error::InvalidInput(format!(
                 "a restore of {table:?} {why}. Run `ledgerline resume {table}` to have its stopped \
                  jobs do that work again, or add --skip to go on without it"

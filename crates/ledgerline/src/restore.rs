@@ -13,8 +13,8 @@ use ledgerline_format::{Basis, Change, DataFile, FileId, Filter, IdSet, Refusal,
 use ledgerline_manifest::{attach_edit, attach_ids};
 
 use crate::{
-    Commit, Isolation, LiveFile, Operation, Reason, Result, StoppedJob, Table, TableId, TableView,
-    Target, Version, invalid,
+    Commit, Definition, Isolation, LiveFile, Operation, Reason, Result, StoppedJob, Table, TableId,
+    TableView, Target, Version, invalid,
 };
 
 const PARTED_AT_ONCE: usize = 4;
@@ -120,8 +120,10 @@ struct Restore<'a> {
     seen: Version,
     /// How many rows it brings, and how many that version has.
     rows: (u64, u64),
-    /// The revision whose fields its copies have.
-    revision: u32,
+    /// The definition whose fields its copies have.
+    copied_as: Definition,
+    /// The files that it has copied, and the rows that it has left out.
+    originals: (Vec<LiveFile>, IdSet),
     /// What it adds in place of the target's files that hold erased rows.
     copies: Vec<DataFile>,
     /// The rows from this one on were appended meanwhile.
@@ -196,8 +198,8 @@ impl<'a> Restore<'a> {
                 seen: None,
             },
             seen: now.version(),
-            // The copies' fields go by id, and the log refuses a file from before a name was reused.
-            revision: change.definition.as_ref().unwrap_or(now.definition()).revision,
+            copied_as: Definition::clone(change.definition.as_ref().unwrap_or(now.definition())),
+            originals: Default::default(),
             table,
             then,
             wanted,
@@ -218,20 +220,43 @@ impl<'a> Restore<'a> {
     async fn copy(&mut self) -> Result<()> {
         loop {
             let undoing = Table::undoing_erasures(self.then, &self.wanted, &self.held).await?;
-            if undoing.is_empty() && !self.part_appends().await? {
+            let has_parted = undoing.is_empty() && self.part_appends().await?;
+            if undoing.is_empty() && !has_parted && !self.has_outdated_copies() {
                 return Ok(());
             }
             self.now.definition().check_writable()?;
-            let (copied, revision) = (ids(&undoing), self.revision);
-            let (files, dropped) =
-                self.then.copy_without(undoing, self.wanted.dead.clone()).await?;
+            let copied = ids(&undoing);
             self.wanted.files.retain(|live| !copied.contains(live.id));
-            self.wanted.dead -= dropped;
+            self.originals.0.extend(undoing.iter().cloned());
+            let dead = &self.wanted.dead | &self.originals.1;
+            let (mut view, mut files) = (self.then, undoing);
+            // Others tell a file's fields by its revision, so a copy must have those of its own.
+            if self.has_outdated_copies() {
+                (self.copied_as, self.partings) =
+                    (Definition::clone(self.now.definition()), self.partings + 1);
+                self.copies.clear();
+                files = self.originals.0.clone();
+            }
+            if self.change.definition.is_none() && !view.definition().reads_like(&self.copied_as) {
+                view = &self.now;
+            }
+            let (files, dropped) = view.copy_without(files, dead).await?;
+            let revision = self.copied_as.revision;
             self.copies.extend(files.into_iter().map(|file| DataFile { revision, ..file }));
+            self.wanted.dead -= &dropped;
+            self.originals.1 |= dropped;
             // Had it kept the basis that it began with, any compaction meanwhile would refuse it,
             // and a busy table could never be restored.
             self.look_again().await?;
         }
+    }
+
+    /// Whether a change of columns has come since it made its copies.
+    fn has_outdated_copies(&self) -> bool {
+        self.change.definition.is_none()
+            && !self.copies.is_empty()
+            && self.partings < MOST_PARTINGS
+            && !self.copied_as.reads_like(self.now.definition())
     }
 
     async fn look_again(&mut self) -> Result<()> {
@@ -303,7 +328,8 @@ impl<'a> Restore<'a> {
             |live: &&LiveFile| live.first_row < first && first <= *live.row_range().end();
         let mut mixed = Vec::from_iter(files.iter().filter(is_mixed).cloned());
         let live = ids(&mixed);
-        self.parted.retain(|id, _| live.contains(*id));
+        let is_readable = |file: &DataFile| file.revision >= now.definition().reads_from_revision;
+        self.parted.retain(|id, files| live.contains(*id) && files.iter().all(is_readable));
         mixed.retain(|live| !self.parted.contains_key(&live.id));
         if mixed.is_empty() {
             return Ok(false);

@@ -127,6 +127,7 @@ fn undone(with: &State, without: &State) -> impl Iterator<Item = &'static str> {
         (waits, "a change that was waiting for a transaction"),
         (had.streams.iter().any(|(name, it)| it.epoch > epoch(name)), "the claim of a writer"),
         (had.offsets != has.offsets, "a move of a writer's offsets"),
+        (had.resumed_at > has.resumed_at, "the resuming of stopped jobs"),
         (had.subscribers != has.subscribers, "the record of a subscriber"),
         (had.barred != has.barred, "the withdrawal of a write"),
         (with.fence != without.fence, "the record of a vacuum"),
@@ -136,5 +137,8 @@ fn undone(with: &State, without: &State) -> impl Iterator<Item = &'static str> {
 
 /// Whether a change only adds rows.
 pub fn is_append(change: &Change) -> bool {
-    !change.needs_basis() && change.definition.is_none() && change.offsets.is_none()
+    !change.needs_basis()
+        && change.definition.is_none()
+        && change.offsets.is_none()
+        && change.resumes.is_none()
 }

@@ -185,6 +185,12 @@ class Publisher(Redoer):
         old = random.choice(sorted(self._sent)[-10:])
         with suppress(ll.ConflictError, *self.refusals):
             self._send(["restore", old], lambda: table.restore(old).version)
+        # Its writers go on without the batches that were undone.
+        while True:
+            with suppress(ll.CommitUnknownError, *self.refusals):
+                table.resume_jobs(skip=True)
+                return
+            sleep(0.1)
 
     def _judge(self, table: ll.Table, events: list[Event]) -> Iterator[str]:
         if len(self._sent) < len(self._saved):

@@ -360,7 +360,8 @@ def sound(history):
         allowed = PASSING_ERRORS | {"ExpiredError"}
         allowed |= {"NotFoundError"} if event["what"] in ("read", "unpin") else set()
         allowed |= CONFLICTS if event["what"] in ("namedstream", "zombie") else set()
-        is_unpin = event["what"] in UNPINNERS and "unpin it again" in event.get("message", "")
+        doubts = ("unpin it again", "until a vacuum releases them")
+        is_unpin = event["what"] in UNPINNERS and any(map(event.get("message", "").count, doubts))
         allowed |= {"IndeterminateError"} if is_unpin else set()
         allowed |= {"InvalidInputError"} if history.shut_out(event, event["began"]) else set()
         if event["what"] == "finish" or event["error"] not in allowed:

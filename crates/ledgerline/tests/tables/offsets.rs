@@ -76,6 +76,23 @@ async fn a_batch_that_a_restore_undid_is_refused_until_its_offset_goes_back() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_offset_whose_rows_a_restore_undid_goes_no_further_until_it_is_resumed() {
+    let table = World::new(1).table("t", &[]).await;
+    save(&table, "bb", None, 1).await.unwrap();
+    let good = save(&table, "a", None, 1).await.unwrap();
+    save(&table, "a", Some(1), 2).await.unwrap();
+    save(&table, "ccc", None, 1).await.unwrap();
+    table.restore(good.version).await.unwrap();
+    let skipping = save(&table, "a", Some(2), 3).await;
+    assert!(matches!(&skipping, Err(Error::InvalidInput(it)) if it.contains("from offset 1")));
+    save(&table, "bb", Some(1), 2).await.unwrap();
+    assert_eq!(table.resume_jobs(ledgerline::Resume::Redo).await.unwrap().len(), 2);
+    save(&table, "a", Some(1), 3).await.unwrap();
+    save(&table, "ccc", None, 1).await.unwrap();
+    assert_eq!(latest(&table).await, [(0, 1), (0, 2), (0, 3), (1, 1), (1, 2), (2, 1)]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_full_table_says_so() {
     let table = World::new(1).table("t", &[]).await;
     let transaction = table.lake().transaction(Isolation::default());

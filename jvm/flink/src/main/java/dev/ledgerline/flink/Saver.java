@@ -96,12 +96,12 @@ final class Saver implements AutoCloseable {
         parts.stream().filter(it -> !claimed.containsKey(it.progress.writer())).toList();
     for (Part part : unclaimed) {
       WriterState state = table(part).writerState(part.progress.writer());
-      check(checkpoint, part, state.sequence().orElse(Progress.NONE));
+      check(checkpoint, part, state.reached().orElse(Progress.NONE));
     }
     for (Part part : unclaimed) {
       String writer = part.progress.writer();
       WriterState state = table(part).claimWriter(writer);
-      claimed.put(writer, new Token(writer, state.epoch(), state.sequence().orElse(Progress.NONE)));
+      claimed.put(writer, new Token(writer, state.epoch(), state.reached().orElse(Progress.NONE)));
     }
     var written = new ArrayList<Token>();
     try (Transaction transaction = lake().transaction()) {
