@@ -6,6 +6,7 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import ledgerline as ll
 from conftest import wait_until
 from pyarrow.fs import FileSelector, S3FileSystem
 
@@ -58,13 +59,20 @@ def version(table, entry):
     }
 
 
+def changes(table, after):
+    try:
+        return lines(table.changes(after))
+    except ll.ExpiredError:
+        return "They end at a replace."
+
+
 def whole_table(table):
     history, settings, writer = table.history(1000), table.settings(), table.writer_state("gps-7")
     return {
         "settings": [settings.key, settings.partition_by, str(settings.retention)],
         "gps-7": [writer.epoch, writer.sequence, writer.version],
         "versions": [version(table, entry) for entry in history],
-        "changes": lines(table.changes(history[-1].version)),
+        "changes": changes(table, history[-1].version),
         "by key": lines(table.get({"id": [1, 3, 30]})) if settings.key else None,
     }
 
