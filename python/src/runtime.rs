@@ -14,6 +14,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::task::TaskTracker;
 
 use crate::errors::{interrupted, note_sent, raise};
+use crate::interrupt::MainThread;
 
 /// Workers only wait on the network: encoding and decoding get threads of their own, as needed.
 const DEFAULT_WORKERS: usize = 2;
@@ -73,7 +74,12 @@ fn wait_for_any<T: Send>(py: Python<'_>, work: BoxFuture<'_, T>) -> PyResult<T> 
     let _for_destructors = runtime.enter();
     let sent = Sent::default();
     let mut work = pin!(sent.watch(work));
+    let main_thread = MainThread::find(py)?;
     let ended: PyResult<T> = py.detach(|| {
+        // A backlog has a thread for each call, and must not take the cores that would clear it.
+        if !main_thread.is_current() {
+            return Ok(runtime.block_on(&mut work));
+        }
         loop {
             let slice = async { tokio::time::timeout(SIGNAL_INTERVAL, &mut work).await };
             if let Ok(result) = runtime.block_on(slice) {

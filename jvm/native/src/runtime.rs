@@ -4,7 +4,7 @@
 //! would end the process.
 
 use std::sync::LazyLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -14,7 +14,10 @@ use tokio::task::{JoinError, JoinHandle};
 
 use crate::failure::{Failure, Result};
 
-const INTERRUPT_INTERVAL: Duration = Duration::from_millis(25);
+/// A thread looks for an interrupt ever less often, down from the first of these to the second.
+/// A backlog has a thread for each call, and must not take the cores that would clear it.
+const SHORTEST_NAP: Duration = Duration::from_millis(25);
+const LONGEST_NAP: Duration = Duration::from_millis(500);
 const STACK_BYTES: usize = 8 << 20;
 const MOST_WORKERS: usize = 16;
 
@@ -115,9 +118,10 @@ impl<'a> Caller<'a> {
     /// Waits on this thread for something that takes no work.
     pub fn block_on<T>(&mut self, event: impl Future<Output = T>) -> Result<T> {
         let mut event = std::pin::pin!(event);
+        let began = Instant::now();
         loop {
-            if let Ok(value) = get()?.block_on(tokio::time::timeout(INTERRUPT_INTERVAL, &mut event))
-            {
+            let nap = (began.elapsed() / 4).clamp(SHORTEST_NAP, LONGEST_NAP);
+            if let Ok(value) = get()?.block_on(tokio::time::timeout(nap, &mut event)) {
                 return Ok(value);
             }
             self.check()?;
