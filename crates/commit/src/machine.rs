@@ -292,7 +292,7 @@ impl Machine {
 
     /// The tip's parts whose verdicts it does not know, each with the time of its segment.
     pub fn undecided(&self) -> impl Iterator<Item = (Undecided, Time)> {
-        let queue = self.tip.iter().flat_map(|tip| &tip.state.queue);
+        let queue = self.tip.iter().flat_map(|tip| tip.state.queue.undecided());
         let parts = queue.filter_map(|entry| Some((entry.undecided()?, entry.time)));
         parts.filter(|(part, _)| self.verdict_on(*part).is_none())
     }

@@ -67,7 +67,7 @@ impl Writer {
         let state = &self.logs().settled(&self.logs().log(log)).await?.state;
         let is_shut =
             state.table.definition.as_ref().is_some_and(|it| it.check_writable().is_err())
-                && state.queue.iter().all(|entry| entry.id != id);
+                && !state.queue.has(id);
         let refusal = is_shut.then_some(Answer::Refused(Refusal::Withdrawn));
         state.answer(&request).or(refusal).ok_or(error)
     }

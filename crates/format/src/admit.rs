@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crate::conflict::{self, Reason, Unfetched};
 use crate::feature::SHARDED_RESOLVES;
+use crate::queue::Topic;
 use crate::{
     Action, Basis, Change, Definition, Entry, Fence, Operation, Record, Refusal, Request, Ruling,
     Scope, State, Swept, Tail, Time, Token, Undecided, Verdict, Version, Write, is_valid_name,
@@ -24,6 +25,10 @@ pub const ORDER_LEAD: Duration = Duration::from_hours(1);
 /// Transactions that read a table through other committers may overlap for ever. A commit that has
 /// waited for them so long is refused, and comes again as a transaction.
 const WAIT_FOR_READERS: Duration = Duration::from_secs(1);
+
+/// A lone write waits outside a queue that is this long, since every checkpoint stores the queue.
+/// A part does not: its transaction may be the one that another table's full queue waits for.
+pub const LONGEST_QUEUE: usize = 8_192;
 
 /// What to do with a request.
 #[derive(Debug)]
@@ -118,6 +123,9 @@ fn check(state: &State, tail: &Tail, write: &Write) -> Result<(), Obstacle> {
             return check_bookkeeping(state, tail, bookkeeping);
         }
     };
+    if write.part.is_none() && state.queue.len() >= LONGEST_QUEUE {
+        return Err(Obstacle::Blocked(state.undecided().next()));
+    }
     check_queue(state, change, write.basis.as_ref())?;
     let basis = write.basis.as_ref();
     await_rename(state, basis)?;
@@ -132,11 +140,9 @@ fn check(state: &State, tail: &Tail, write: &Write) -> Result<(), Obstacle> {
 /// A transaction that only read this table leaves no date in it. So a commit that queued behind its
 /// part could be dated before it, though it changes what was read (R8).
 fn await_readers(state: &State, write: &Write) -> Result<(), Obstacle> {
-    let only_reads = |entry: &&Entry| {
-        matches!(entry.action, Action::Nothing)
-            && entry.part.as_ref().is_some_and(|part| part.tables.len() > 1)
-    };
-    let Some(part) = state.queue.iter().filter(only_reads).find_map(Entry::undecided) else {
+    let idle = state.queue.about(Topic::ChangesNothing).map(|(_, entry)| entry);
+    let only_reads = |it: &&Entry| it.part.as_ref().is_some_and(|part| part.tables.len() > 1);
+    let Some(part) = idle.filter(only_reads).find_map(Entry::undecided) else {
         return Ok(());
     };
     require(state.time < write.id.stamp + WAIT_FOR_READERS, Refusal::Behind)?;
@@ -148,10 +154,8 @@ fn await_rename(state: &State, basis: Option<&Basis>) -> Result<(), Obstacle> {
     if basis.and_then(|it| it.seen.as_ref()).is_none_or(|seen| seen.name.is_none()) {
         return Ok(());
     }
-    let rename = state.queue.iter().find(|entry| {
-        matches!(entry.action, Action::Nothing)
-            && entry.part.as_ref().is_some_and(|part| part.tables.len() == 1)
-    });
+    let mut idle = state.queue.about(Topic::ChangesNothing).map(|(_, entry)| entry);
+    let rename = idle.find(|it| it.part.as_ref().is_some_and(|part| part.tables.len() == 1));
     rename.map_or(Ok(()), |entry| Err(Obstacle::Blocked(entry.undecided())))
 }
 
@@ -185,7 +189,8 @@ fn check_features(state: &State, write: &Write) -> Result<(), Obstacle> {
     if let Some(feature) = in_its_own.or(in_the_log).or_else(|| lacking(&state.table.definition)) {
         return Err(Refusal::Unsupported(feature).into());
     }
-    let upgrade = queued_changes(state).find(|(_, change)| lacking(&change.definition).is_some());
+    let upgrade = queued_about(state, Topic::Redefines)
+        .find(|(_, change)| lacking(&change.definition).is_some());
     upgrade.map_or(Ok(()), |(entry, _)| Err(Obstacle::Blocked(entry.undecided())))
 }
 
@@ -221,12 +226,20 @@ pub fn check_write(
 
 /// The queued changes that may yet become commits.
 fn queued_changes(state: &State) -> impl Iterator<Item = (&Entry, &Arc<Change>)> {
-    state.queue.iter().filter_map(|entry| match (&entry.action, &entry.verdict) {
+    state.queue.iter().filter_map(live_change)
+}
+
+fn queued_about(state: &State, topic: Topic) -> impl Iterator<Item = (&Entry, &Arc<Change>)> {
+    state.queue.about(topic).filter_map(|(_, entry)| live_change(entry))
+}
+
+fn live_change(entry: &Entry) -> Option<(&Entry, &Arc<Change>)> {
+    match (&entry.action, &entry.verdict) {
         (Action::Change(change), None | Some(Verdict { ruling: Ruling::Commit { .. }, .. })) => {
             Some((entry, change))
         }
         _ => None,
-    })
+    }
 }
 
 /// Nothing may depend on a change in the queue, and a refusal needs its version (R4).
@@ -238,7 +251,13 @@ fn check_queue(
     let read = basis.and_then(|basis| basis.read.as_ref());
     // A change with no basis has seen nothing, so it may follow anything.
     let dependent = basis.and(mine).map(Arc::as_ref);
-    for (entry, theirs) in queued_changes(state) {
+    let may_conflict = read.is_some()
+        || dependent.is_some_and(|mine| !mine.is_blind())
+        || mine.is_some_and(|mine| mine.replaces_table());
+    let suspects = state.queue.suspects(mine.map(Arc::as_ref)).filter(|_| !may_conflict);
+    let everything = suspects.is_none().then(|| state.queue.iter());
+    let ahead = suspects.into_iter().flatten().chain(everything.into_iter().flatten());
+    for (entry, theirs) in ahead.filter_map(live_change) {
         let conflict = conflict::check(dependent, read, theirs).map_err(|Unfetched| {
             Obstacle::Fetch(mine.into_iter().chain([theirs]).cloned().collect())
         })?;
@@ -261,7 +280,7 @@ fn may_repeat(mine: &Change, theirs: &Change) -> bool {
 
 fn share_a_name(a: &Change, b: &Change) -> bool {
     let (few, many) = if a.add.len() < b.add.len() { (a, b) } else { (b, a) };
-    // This is asked of everything in the queue, and most changes have one file.
+    // Most changes have one file.
     if few.new_names().nth(1).is_none() {
         let only = few.new_names().next();
         return only.is_some_and(|only| many.barring_names().any(|name| name == only));
@@ -354,7 +373,8 @@ fn check_commits(tail: &Tail, mine: Option<&Arc<Change>>, basis: &Basis) -> Resu
 }
 
 fn await_definition(state: &State) -> Result<(), Obstacle> {
-    let queued = queued_changes(state).find(|(_, change)| change.definition.is_some());
+    let queued =
+        queued_about(state, Topic::Redefines).find(|(_, change)| change.definition.is_some());
     queued.map_or(Ok(()), |(entry, _)| Err(Obstacle::Blocked(entry.undecided())))
 }
 
@@ -406,7 +426,7 @@ fn check_bookkeeping(state: &State, tail: &Tail, action: &Action) -> Result<(), 
         Action::Claim { name, epoch } => {
             let is_theirs =
                 |change: &Change| change.token.as_ref().is_some_and(|t| t.name == *name);
-            if queued_changes(state).any(|(_, change)| is_theirs(change)) {
+            if queued_about(state, Topic::writer(name)).any(|(_, change)| is_theirs(change)) {
                 return Err(Obstacle::Blocked(None));
             }
             state.check_room_for_writer(name)?;

@@ -43,6 +43,9 @@ impl State {
     /// Refuses a new name in a table that is full. Any entry of the queue may bring one.
     pub(crate) fn check_room_for_writer(&self, name: &str) -> Result<(), Refusal> {
         let streams = &self.table.streams;
+        if streams.len() + self.queue.len() < MOST_WRITERS {
+            return Ok(());
+        }
         let queued = self.queue.iter().filter_map(|entry| match &entry.action {
             Action::Change(change) => change.token.as_ref(),
             _ => None,

@@ -45,7 +45,7 @@ impl Offsets {
     }
 
     /// How many more offsets the table holds after it.
-    fn growth(&self) -> isize {
+    pub(crate) fn growth(&self) -> isize {
         let held = |offset: Option<u64>| isize::from(offset.is_some());
         self.moves.values().map(|it| held(it.to) - held(it.from)).sum()
     }

@@ -17,6 +17,7 @@ use std::time::Duration;
 pub use self::promises::Openings;
 pub use self::timed::Opening;
 use crate::feature::PASSING_WRITES;
+use crate::queue::{Slot, Topic};
 use crate::upgrade::Required;
 use crate::{
     Action, Change, ClientId, Entry, Operation, Position, Record, RequestId, Ruling, State,
@@ -77,13 +78,13 @@ impl Change {
 impl State {
     /// The open parts, last first. They end the queue, with only bookkeeping among them.
     pub fn open_parts(&self) -> impl Iterator<Item = &Entry> {
-        let entries = self.queue.iter().rev().filter(|entry| !entry.is_bookkeeping());
-        entries.take_while(|entry| entry.is_open())
+        self.queue.about(Topic::Open).rev().map(|(_, entry)| entry)
     }
 
     /// Whether this attempt has an open part here.
     pub fn has_open(&self, txn: TxnId) -> bool {
-        self.is_queued(txn.request) && self.open_parts().any(|entry| entry.txn() == Some(txn))
+        let mut attempts = self.queue.attempts_of(txn.request);
+        self.is_queued(txn.request) && attempts.any(|(_, it)| it.is_open() && it.txn() == Some(txn))
     }
 
     /// The record that must come before `next` in this segment, if that opens the log's first part.
@@ -128,63 +129,61 @@ impl State {
     /// Puts an entry into the queue: ahead of the open parts if it may pass them, and behind all else.
     pub(crate) fn enqueue(&mut self, entry: Entry) {
         if entry.is_open() || entry.is_bookkeeping() || self.open_parts().next().is_none() {
-            return self.queue.push_back(entry);
+            return self.queue.insert(entry, None);
         }
         let may_pass = entry.part.is_none() && entry.action.may_pass();
         let lets_pass = |it: &Entry| it.open_in().is_some() || it.has_room_at(entry.time);
-        let place = self.queue.iter().position(|it| may_pass && lets_pass(it));
-        self.close_before(place.unwrap_or(self.queue.len()));
-        let Some(place) = place else { return self.queue.push_back(entry) };
-        self.take_room(place);
-        // Few are ahead, and a vector that is split and joined for each write grows ragged.
-        let ahead = Vec::from_iter((0..place).map_while(|_| self.queue.pop_front()));
-        self.queue.push_front(entry);
-        ahead.into_iter().rev().for_each(|entry| self.queue.push_front(entry));
+        let first = self.queue.about(Topic::Open).find(|(_, it)| may_pass && lets_pass(it));
+        let passed = first.map(|(slot, _)| slot);
+        self.close_before(passed.unwrap_or(Slot::LAST));
+        passed.into_iter().for_each(|slot| self.take_room(slot));
+        self.queue.insert(entry, passed);
     }
 
     /// Closes what a segment does not keep open: all but so many of the last, or those whose time has come.
     pub(crate) fn close_all_but(&mut self, open: u32) {
-        let is_due = |(later, it): &(usize, &Entry)| match it.opening() {
+        let is_due = |(later, (_, it)): &(usize, (Slot, &Entry))| match it.opening() {
             Some(opening) => opening.until <= self.time,
             None => *later >= open as usize,
         };
-        let last = self.open_parts().enumerate().find(is_due).and_then(|(_, it)| it.txn());
-        self.close_through(|entry| last.is_some() && entry.txn() == last);
+        let last = self.queue.about(Topic::Open).rev().enumerate().find(is_due);
+        self.close_through(last.map(|(_, (slot, _))| slot));
     }
 
     /// Closes a part whose verdict the log itself has noted.
     pub(crate) fn close_noted(&mut self, verdict: &Verdict) {
-        self.close_through(|entry| entry.is_open() && entry.is_decided_by(verdict));
+        let attempts = self.queue.attempts_of(verdict.txn.request);
+        let last = attempts.filter(|(_, it)| it.is_open() && it.is_decided_by(verdict)).last();
+        self.close_through(last.map(|(slot, _)| slot));
     }
 
-    /// Whether the entry at this index may have its verdict now. If that places it, it is closed.
+    /// Whether the entry in this slot may have its verdict now. If that places it, it is closed.
     ///
     /// A state from before the place may lack a write that goes ahead. It is older than the verdict too,
     /// so its reader may do without the transaction.
-    pub(crate) fn place(&mut self, index: usize, verdict: &Verdict) -> bool {
-        let Some(place) = self.queue[index].place_by(verdict) else { return true };
+    pub(crate) fn place(&mut self, slot: Slot, verdict: &Verdict) -> bool {
+        let Some(place) = self.queue[slot].place_by(verdict) else { return true };
         if place <= self.position {
-            self.close_before(index + 1);
+            self.close_through(Some(slot));
         }
         place <= self.position
     }
 
-    fn close_through(&mut self, is_last: impl Fn(&Entry) -> bool) {
-        if self.open_parts().next().is_some()
-            && let Some(last) = self.queue.iter().rposition(is_last)
-        {
-            self.close_before(last + 1);
+    fn close_through(&mut self, last: Option<Slot>) {
+        if let Some(last) = last {
+            self.close_before(last);
+            self.close(last);
         }
     }
 
-    fn close_before(&mut self, end: usize) {
-        for index in (0..end).rev() {
-            if self.queue[index].is_open() {
-                let part = self.queue[index].part.iter_mut();
-                part.for_each(|part| (part.open, part.open_in) = (None, None));
-            } else if !self.queue[index].is_bookkeeping() {
-                return;
-            }
-        }
+    fn close_before(&mut self, end: Slot) {
+        let open = Vec::from_iter(self.queue.about_before(Topic::Open, end).map(|(slot, _)| slot));
+        open.into_iter().for_each(|slot| self.close(slot));
+    }
+
+    fn close(&mut self, slot: Slot) {
+        self.queue.update(slot, |entry| {
+            entry.part.iter_mut().for_each(|part| (part.open, part.open_in) = (None, None));
+        });
     }
 }

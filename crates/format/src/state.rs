@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use imbl::{OrdMap, Vector};
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+use crate::queue::Topic;
 use crate::upgrade::{Format, Required};
 use crate::{
-    Action, Answer, Catalog, Checkpoints, ClientId, Commit, Fence, FileName, Lane, Lock, Mark,
-    Operation, Part, Position, Question, Record, Refusal, Request, RequestId, Result, Ruling,
-    Segment, Swept, Table, Ticket, Time, TxnId, Undecided, Verdict, pairs,
+    Action, Answer, Catalog, Checkpoints, ClientId, Commit, Entry, Fence, FileName, Lane, Lock,
+    Mark, Operation, Position, Question, Queue, Record, Refusal, Request, RequestId, Result,
+    Ruling, Segment, Swept, Table, Ticket, Time, TxnId, Undecided, Verdict, pairs,
 };
 
 /// How long past the fence a log remembers an [`Outcome::Recorded`], which no history shows.
@@ -58,41 +59,13 @@ pub struct State {
     /// How far cleanup has finished. Its `pins` stay empty.
     pub swept: Swept,
     /// The first part that is undecided or open, and all that comes after it.
-    pub queue: Vector<Entry>,
+    pub queue: Queue,
     /// In a table's log: the table, as of the last commit ahead of the queue.
     pub table: Table,
     /// In the lake log: names and verdicts.
     pub catalog: Catalog,
     #[serde(with = "pairs")]
     clients: OrdMap<ClientId, (RequestId, Outcome)>,
-}
-
-/// An accepted request that cannot have its version yet (R6).
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Entry {
-    /// The request.
-    pub id: RequestId,
-    /// What it does.
-    pub action: Action,
-    /// The time of its record, or else of its segment.
-    pub time: Time,
-    /// Present when it belongs to a transaction.
-    pub part: Option<Part>,
-    /// That transaction's verdict, once noted.
-    pub verdict: Option<Verdict>,
-}
-
-impl Entry {
-    /// Its transaction, if it has one.
-    pub fn txn(&self) -> Option<TxnId> {
-        self.part.as_ref().map(|part| TxnId { request: self.id, attempt: part.attempt })
-    }
-
-    /// Present if it is a part with no verdict.
-    pub fn undecided(&self) -> Option<Undecided> {
-        let since = self.part.as_ref().filter(|_| self.verdict.is_none())?.since;
-        Some(Undecided { txn: self.txn()?, since })
-    }
 }
 
 /// What became of a client's last request.
@@ -205,10 +178,10 @@ impl State {
     /// Applies a verdict. The commits come out the same whenever this is done, so a reader may
     /// do it to a copy of the state long before the log has the note.
     pub fn note(&mut self, verdict: &Verdict, commits: &mut impl Extend<Commit>) {
-        let place =
-            self.queue.iter().position(|e| e.undecided().is_some_and(|p| verdict.decides(p)));
-        if let Some(index) = place.filter(|index| self.place(*index, verdict)) {
-            self.queue[index].verdict = Some(verdict.clone());
+        let is_decided = |it: &Entry| it.undecided().is_some_and(|part| verdict.decides(part));
+        let found = self.queue.attempts_of(verdict.txn.request).find(|(_, it)| is_decided(it));
+        if let Some(slot) = found.map(|(slot, _)| slot).filter(|slot| self.place(*slot, verdict)) {
+            self.queue.update(slot, |entry| entry.verdict = Some(verdict.clone()));
         }
         self.drain(commits);
     }
@@ -237,13 +210,13 @@ impl State {
         if self.is_dropped_for_good() {
             return Time::MAX;
         }
-        let next = self.queue.iter().map(|entry| entry.time).fold(self.time, Time::min);
+        let next = self.queue.earliest().map_or(self.time, |time| time.min(self.time));
         self.table.mark.time.max(self.catalog.time).max(next - Duration::from_micros(1))
     }
 
     /// The parts with no verdict, in order.
     pub fn undecided(&self) -> impl Iterator<Item = Undecided> {
-        self.queue.iter().filter_map(Entry::undecided)
+        self.queue.undecided().filter_map(Entry::undecided)
     }
 
     /// Whether cleanup must leave this position in place.
@@ -307,7 +280,7 @@ impl State {
     pub(crate) fn is_queued(&self, id: RequestId) -> bool {
         match self.outcome(id) {
             Some(outcome) => matches!(outcome, Outcome::Queued(_)),
-            None => self.is_closed_to(id) && self.queue.iter().any(|entry| entry.id == id),
+            None => self.is_closed_to(id) && self.queue.has(id),
         }
     }
 
@@ -321,7 +294,7 @@ impl State {
 
     /// The table's definition, and those in its queue.
     pub fn definitions(&self) -> impl Iterator<Item = &Arc<crate::Definition>> {
-        let queued = self.queue.iter().filter_map(|entry| match &entry.action {
+        let queued = self.queue.about(Topic::Redefines).filter_map(|(_, it)| match &it.action {
             Action::Change(change) => change.definition.as_ref(),
             _ => None,
         });
@@ -341,27 +314,21 @@ impl State {
 
     /// A part's ticket, which is true only if nothing more can go ahead of it.
     pub(crate) fn ticket(&self, txn: TxnId, is_brief: bool) -> Option<Ticket> {
-        // Most who ask have yet to be admitted, and the queue may be long.
         self.is_queued(txn.request).then_some(())?;
-        let time = self.time.max(self.table.mark.time);
+        let (slot, entry) =
+            self.queue.attempts_of(txn.request).find(|(_, it)| it.txn() == Some(txn))?;
+        let time = self.queue.latest_through(slot, self.time.max(self.table.mark.time));
         let place = self.has_opened_parts().then_some(self.position);
-        let mut ticket = Ticket { time, place, ..Ticket::default() };
-        let mut vouched = 0;
-        for entry in &self.queue {
-            ticket.time = ticket.time.max(entry.time);
-            if entry.txn() == Some(txn) {
-                ticket.since = entry.part.as_ref()?.since;
-                if let ([_, .., last], true) = (ticket.ahead.as_slice(), is_brief) {
-                    ticket.ahead = vec![*last, Undecided { txn, since: ticket.since }];
-                    ticket.untimed -= vouched;
-                }
-                return Some(ticket);
+        let since = entry.part.as_ref()?.since;
+        let before = || self.queue.about_before(Topic::Undecided, slot);
+        let (ahead, vouched) = match before().next_back() {
+            Some((at, last)) if is_brief && before().nth(1).is_some() => {
+                (vec![last.undecided()?, Undecided { txn, since }], Some(at))
             }
-            ticket.ahead.extend(entry.undecided());
-            ticket.untimed = ticket.untimed.saturating_add(1);
-            vouched = entry.undecided().map_or(vouched, |_| ticket.untimed);
-        }
-        None
+            _ => (before().filter_map(|(_, it)| it.undecided()).collect(), None),
+        };
+        let untimed = self.queue.count_between(vouched, slot).try_into().unwrap_or(u32::MAX);
+        Some(Ticket { time, place, since, ahead, untimed })
     }
 
     fn remember(&mut self, id: RequestId, outcome: Outcome) {

@@ -227,7 +227,7 @@ impl Repair {
         let replayed = self.replay(table, head, &mut see).await?;
         let settled = self.logs.settled_or_stopped(&log).await?;
         see(&[], &log.commits(&settled, replayed + 1..=Version::MAX).try_concat().await?, 0);
-        for entry in &settled.state.queue {
+        for entry in settled.state.queue.iter() {
             parts.remove(&entry.id);
         }
         survey.aborted = BTreeMap::from_iter(parts.into_values()).into_values().collect();

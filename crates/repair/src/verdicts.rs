@@ -14,7 +14,7 @@ use super::{Repair, each};
 impl Repair {
     /// Gives each undecided part the commit verdict that another of its tables has noted.
     pub(super) async fn copy_notes(&mut self, has_lake: bool) -> Result<()> {
-        let queues = self.heads.values().flat_map(|head| &head.state.queue);
+        let queues = self.heads.values().flat_map(|head| head.state.queue.iter());
         let saved =
             self.saved(Vec::from_iter(queues.filter(|it| it.undecided().is_some()))).await?;
         let notes_for = |state: &State| {

@@ -65,7 +65,7 @@ impl Past {
     fn is_closed(&self, state: &State, time: Time) -> bool {
         let mut state = state.clone();
         if self.rules.lacks(Rule::QueueKeepsTimeOpen) {
-            state.queue.clear();
+            state.queue = Default::default();
         }
         self.rules.lacks(Rule::ReadOnlyClosedTimes) || state.complete_to() >= time
     }

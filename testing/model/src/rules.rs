@@ -356,9 +356,9 @@ fn hide_state(rule: Rule, state: &mut State, request: &Request) {
             forget_clients(state);
         }
         (Rule::FenceWaitsForDefinition, Request::Write(Write { action: Action::Fence(_), .. })) => {
-            state.queue.clear();
+            state.queue = Default::default();
         }
-        (Rule::UndecidedCounts, _) => state.queue.clear(),
+        (Rule::UndecidedCounts, _) => state.queue = Default::default(),
         (Rule::FirstVerdictWins, Request::Propose(proposal)) if proposal.ahead.is_empty() => {
             let names = state.catalog.names.clone();
             state.catalog = Catalog::default();

@@ -168,8 +168,7 @@ enum Known {
 fn guarded<'a>(request: &'a Request, tip: &Head) -> Option<(&'a Write, &'a Guard, u64)> {
     let guard = request.change()?.guard.as_ref().filter(|it| it.minds_new_rows)?;
     let Request::Write(write) = request else { return None };
-    let is_logged =
-        tip.state.answer(request).is_some() || tip.state.queue.iter().any(|it| it.id == write.id);
+    let is_logged = tip.state.answer(request).is_some() || tip.state.queue.has(write.id);
     Some((write, guard, write.basis.as_ref().filter(|_| !is_logged)?.version))
 }
 

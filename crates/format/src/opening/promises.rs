@@ -52,7 +52,10 @@ impl Openings {
     pub fn may_promise(&self, state: &State, txn: TxnId) -> bool {
         self.has_won(state)
             && !self.passed.contains(&txn)
-            && state.open_parts().any(|it| it.open_in().is_some() && it.txn() == Some(txn))
+            && state
+                .queue
+                .attempts_of(txn.request)
+                .any(|(_, it)| it.open_in().is_some() && it.txn() == Some(txn))
     }
 
     /// The ticket of a part that is open in the `confirmed` head, if its place can be promised.

@@ -4,6 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::queue::Slot;
 use crate::{Entry, Ruling, State, Time, TxnId, Verdict};
 
 /// How long such a part is open.
@@ -38,10 +39,12 @@ impl State {
         })
     }
 
-    pub(super) fn take_room(&mut self, index: usize) {
-        if self.queue[index].opening().is_some() {
-            let opening = self.queue[index].part.iter_mut().flat_map(|part| &mut part.open);
-            opening.for_each(|it| it.room -= 1);
+    pub(super) fn take_room(&mut self, slot: Slot) {
+        if self.queue[slot].opening().is_some() {
+            self.queue.update(slot, |entry| {
+                let opening = entry.part.iter_mut().flat_map(|part| &mut part.open);
+                opening.for_each(|it| it.room -= 1);
+            });
         }
     }
 }

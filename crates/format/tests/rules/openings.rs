@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_format::{
-    Action, Admission, Answer, Change, Definition, Features, Opening, Openings, Operation, Part,
-    Record, Refusal, Request, Ruling, Segment, TableId, Time, Verdict, Write,
+    Action, Admission, Answer, Change, Definition, Features, LONGEST_QUEUE, Location, Opening,
+    Openings, Operation, Part, Record, Refusal, Request, Ruling, Segment, TableId, Time, Verdict,
+    Write,
 };
 
 use crate::log::*;
@@ -193,4 +194,47 @@ fn a_timed_part_is_closed_by_its_note_by_a_later_write_and_once_its_room_is_used
     let mut log = opened_until_a_time();
     (0..3).for_each(|_| _ = log.commit(append()));
     assert_eq!(log.submit(&write(id(2, 0), append())), None);
+}
+
+/// A closed part, so many appends, and then an open part that they have all passed.
+fn backlog(appends: usize) -> Log {
+    let mut log = opened();
+    assert!(offer(&mut log, 2, append()));
+    keeping(&mut log, 1, &write(id(3, 0), append()));
+    for number in 1..appends as u32 {
+        let request = write(id(10_000 + u64::from(number), 0), adding(Location::Own(name(number))));
+        let Admission::Append(record) = log.admit(&request) else { panic!("{number} waits") };
+        log.state.record(&record, &mut log.tail);
+    }
+    log
+}
+
+#[test]
+fn a_lone_write_waits_outside_a_full_queue_and_a_part_does_not() {
+    let mut log = backlog(LONGEST_QUEUE - 2);
+    let lone = write(id(4, 0), append());
+    assert!(matches!(log.admit(&lone), Admission::Blocked(Some(part)) if part.txn == txn(1, 0)));
+    assert!(matches!(log.admit(&part(txn(5, 0), append())), Admission::Append(_)));
+
+    log.state.record(&Record::Note(aborted(txn(1, 0))), &mut log.tail);
+    assert_eq!((log.version(), log.state.queue.len()), (LONGEST_QUEUE as u64, 1));
+    assert!(matches!(log.admit(&lone), Admission::Append(_)));
+}
+
+#[test]
+fn a_file_is_found_anywhere_in_a_long_queue_even_one_that_was_stored() {
+    let mut log = backlog(1_000);
+    let files = |numbers: std::ops::Range<u32>| Change {
+        add: Vec::from_iter(numbers.map(|it| file(Location::Own(name(it)), 0))).into(),
+        ..Change::default()
+    };
+    keeping(&mut log, 1, &write(id(4, 0), files(5_000..5_100)));
+    for _ in 0..2 {
+        let waits = |numbers| {
+            matches!(log.admit(&write(id(5, 0), files(numbers))), Admission::Blocked(None))
+        };
+        assert!(waits(1..2) && waits(999..1_001) && waits(999..1_100) && waits(5_050..5_051));
+        assert!(!waits(1_000..1_001) && !waits(1_000..1_100));
+        log.state = rmp_serde::from_slice(&rmp_serde::to_vec_named(&log.state).unwrap()).unwrap();
+    }
 }
