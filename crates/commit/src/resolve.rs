@@ -60,6 +60,9 @@ impl Writer {
         let request = Request::Withdraw(id);
         let error = match self.ask(log, request.clone()).await {
             Err(error @ Error::Unsupported(_)) => error,
+            Err(Error::NotFound(_)) if self.was_dropped_before(log, id).await? => {
+                return Ok(Answer::Refused(Refusal::NoTable));
+            }
             answer => return answer,
         };
         // This release may not write a refusal to a table with a feature that it lacks. Nor need it,
@@ -70,6 +73,14 @@ impl Writer {
                 && !state.queue.has(id);
         let refusal = is_shut.then_some(Answer::Refused(Refusal::Withdrawn));
         state.answer(&request).or(refusal).ok_or(error)
+    }
+
+    /// Whether a purged table's last drop is older than any commit of this request could be.
+    async fn was_dropped_before(&self, log: LogId, id: RequestId) -> Result<bool> {
+        let LogId::Table(table) = log else { return Ok(false) };
+        let catalog = &self.logs().lake().refresh().await?.state.catalog;
+        Ok(catalog.last_unnamed(table).is_some_and(|dropped| dropped < id.stamp - CLOCK_LEAD)
+            && catalog.names.values().all(|it| *it != table))
     }
 
     /// The result of a commit that a log has forgotten, as far as its history tells.

@@ -51,7 +51,7 @@ impl Entry {
             self.undecided().map(|_| Topic::Undecided),
             self.is_open().then_some(Topic::Open),
             matches!(self.action, Action::Nothing).then_some(Topic::ChangesNothing),
-            change.filter(|it| it.redefines()).map(|_| Topic::Redefines),
+            change.filter(|it| it.redefines() || it.stops_or_resumes()).map(|_| Topic::Redefines),
         ];
         let own = change.into_iter().flat_map(|change| Topic::that_repeat(change));
         always.into_iter().chain(sometimes.into_iter().flatten()).chain(own)
@@ -65,6 +65,7 @@ pub(crate) enum Topic {
     Open,
     /// A part that only reads its table, or renames it.
     ChangesNothing,
+    /// A change that every later write waits for.
     Redefines,
     /// By its client.
     Request(u64),

@@ -178,3 +178,17 @@ async fn changes_whose_versions_have_expired_are_not_called_corrupt() {
         assert!(matches!(outcome, Err(Error::Expired(_))), "{outcome:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_append_to_a_table_that_was_purged_long_ago_is_known_not_to_be_saved() {
+    let world = World::new(1);
+    let table = world.table("t", &[&[(1, 1)]]).await;
+    let operator = world.lake();
+    let short = Some(Duration::from_secs(1));
+    table.configure(short, None, None, Default::default()).await.unwrap();
+    operator.drop_table("t").await.unwrap();
+    tokio::time::sleep(Duration::from_hours(48)).await;
+    assert_eq!(operator.vacuum(VacuumOptions::default()).await.unwrap().tables_purged, 1);
+    let append = table.append(rows(&[(2, 2)])).await;
+    assert!(matches!(append, Err(Error::NotFound(_))), "{append:?}");
+}

@@ -1,0 +1,59 @@
+# What a restore does to the places of jobs
+
+## The problem
+
+A table keeps three kinds of *place* beside its rows: a named writer's last batch, a writer's offsets, and the place of a subscriber whose output it is. A restore took the rows back and left the places.
+So a mended job that sent batch 1 again was told that it was saved, `claim_writer` resumed after batches that were gone, and a stage skipped rows for good. None of them got an error.
+A backup and a repair make the same mistake from the other side: they give a version's number to another commit, and a connector's checkpoint had only the number.
+
+## Naming a commit
+
+A place is a version and that commit's time, as subscribers' places were already. `check_place` is now the one call that judges it, and it names the last version that both histories share.
+The commit's id would serve too, but a view, a commit and a follower all have the time for nothing, and the id needs the log's segment, which may be trimmed. Times are in microseconds and rise, so the two histories could share one only under a clock that is ahead.
+
+## Options for a restore
+
+Only the last was built. The others were dropped on paper, for these reasons.
+
+| Option | Why not |
+|---|---|
+| Refuse the restore while any job has a later place, as a replace does | Beside 400 streams it takes 400 resets, and a reset forgets the batches that the restore keeps |
+| Look for a restore in history at each repeat, with no new bytes | It forgets once the restore expires, and says nothing of a writer that goes on with its next batch. Offsets have no version to look for. It stays as the check for restores that older releases made |
+| Take the places back with the rows, and let jobs go on by themselves | A running writer goes on with its own next number, and skips the batches between. A stage that writes two tables would redo its work, and double it in the table that has yet to be restored |
+| Take them back and stop the jobs | Flink and Connect already have ways to write rows again, which go by the place that the table holds. Those ways would have broken |
+| **Leave the places, note the earlier ones, and stop the jobs** | |
+
+So a restore lists each job whose place differs from that at its target, and the log refuses what would carry that job further. One commit resumes them all, either back at the earlier places or without the undone work.
+A job that goes back by itself needs no command: a writer that sends the very next batch, or a connector that removes its offsets. Restoring the version before a restore finds no place that differs, and so ends the stops.
+
+The places at the target come from the checkpoint before it and the commits since, through the function that replay itself uses. A table that has never had a job pays one more read of its head.
+
+## The race that the first design missed
+
+An append that races a restore outlives it. If batch 3 is undone and batch 4 outlives the restore, no single place fits the rows: going on after 2 doubles 4, and going on after 4 loses 3. Beside many streams that happens every time.
+
+| Option | Why not |
+|---|---|
+| Keep ranges of undone batches | Offsets, and writers whose batches are cut otherwise after a restart, cannot skip a range in the middle |
+| Stop the writers first, by a record of their own | A restore that is then refused, or killed, has stopped 400 streams for nothing |
+| Have any such append refuse the restore | It would never land |
+| **Undo those appends too** | |
+
+The restore now goes through the loop that statements use. It reads everything, so each append refuses it, and a pass kills the rows of the stopped jobs' appends by their ids. The last pass takes the table's lock. A pass reads the table's files again only after a compaction or a resolve. Other appends still outlive it.
+
+## Older releases
+
+Only a table in which a restore has stopped a job takes up the writer feature `stopped-jobs`. Release 0.4.0 then reads it and refuses to write. The refusal of a stopped job is stored as `unsupported`, which every release can decode.
+The feature is recorded just before the restore is sent, so a restore that then conflicts has still shut that release out.
+
+## What it costs
+
+COSTS
+
+## What is left
+
+- A stage that writes several tables has its place in one. A restore of another does not stop it, since nothing in that table names the stage.
+- A pin does not keep the places of its version. Once that history has expired, the stopped jobs must be reset or skipped.
+- A restore that an older release made is found only while it is retained, and only by a repeat of a batch.
+- A racing upsert still refuses a restore, as before, even if its writer would be stopped.
+- The model and the simulation have no stopped jobs yet. The rules are tested on the real programs, with racing threads and a proxy that holds the restore's commit.
