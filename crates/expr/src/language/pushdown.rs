@@ -4,11 +4,12 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, NullEquality, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Projection};
+use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Projection};
 use datafusion::optimizer::eliminate_duplicated_expr::EliminateDuplicatedExpr;
 use datafusion::optimizer::eliminate_join::EliminateJoin;
+use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::push_down_limit::PushDownLimit;
@@ -16,6 +17,7 @@ use datafusion::optimizer::replace_distinct_aggregate::ReplaceDistinctWithAggreg
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 use super::unique::{has_keys, without_false_keys};
+use super::zeros::tells_zeros_apart;
 
 /// Below a projection, a column's name gives way to its value. If each of a run of projections
 /// names a column twice, an expression doubles at each. It may grow by this many terms.
@@ -31,6 +33,9 @@ pub fn careful(rule: Rule) -> Rule {
     match rule.name() {
         name if name == PushDownFilter::new().name() => Arc::new(Careful(rule, conditions)),
         name if name == PushDownLimit::new().name() => Arc::new(Careful(rule, limits)),
+        name if name == ExtractEquijoinPredicate::new().name() => {
+            Arc::new(Careful(rule, join_keys))
+        }
         name if name == EliminateJoin::new().name()
             || name == OptimizeProjections::new().name() =>
         {
@@ -77,6 +82,44 @@ fn keys_of_step(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten) -> R
     }
 }
 
+/// The rule makes a key of each `=` of a join, though that may be one in which two nulls match.
+fn join_keys(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten) -> Rewritten {
+    let known = match &plan {
+        LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull => {
+            if join.filter.as_ref().is_some_and(Expr::is_volatile) {
+                return Ok(Transformed::no(plan));
+            }
+            join.on.len()
+        }
+        _ => return rule(plan),
+    };
+    Ok(rule(plan)?.update_data(|mut plan| {
+        if let LogicalPlan::Join(join) = &mut plan {
+            let has_values = join.on.iter().skip(known).map(|(key, _)| key.clone().is_not_null());
+            join.filter = conjunction(has_values.chain(join.filter.take()));
+        }
+        plan
+    }))
+}
+
+/// The rule copies a condition on one side's key to the other's, which may be the other zero. So it
+/// is shown no keys while such a condition could tell.
+fn without_copies(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten) -> Rewritten {
+    let mut keys = Vec::new();
+    let plan = with_join(plan, &mut |join| keys = std::mem::take(&mut join.on));
+    Ok(rule(plan)?.update_data(|it| with_join(it, &mut |join| join.on = std::mem::take(&mut keys))))
+}
+
+/// Changes the join that lies below a plan's filters.
+fn with_join(mut plan: LogicalPlan, change: &mut dyn FnMut(&mut Join)) -> LogicalPlan {
+    match &mut plan {
+        LogicalPlan::Join(join) => change(join),
+        LogicalPlan::Filter(it) => it.input = with_join((*it.input).clone(), change).into(),
+        _ => {}
+    }
+    plan
+}
+
 fn conditions(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten) -> Rewritten {
     // The rule takes a stack of filters as one.
     let (mut input, mut terms) = (&plan, Vec::new());
@@ -84,9 +127,16 @@ fn conditions(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten) -> Rew
         terms.splice(..0, split_conjunction(&filter.predicate));
         input = &filter.input;
     }
+    let may_miscopy = matches!(input, LogicalPlan::Join(join) if {
+        let mut all = terms.iter().copied().chain(&join.filter);
+        all.any(|it| join.on.iter().any(|(left, right)| {
+            tells_zeros_apart(it, [left], join.left.schema())
+                || tells_zeros_apart(it, [right], join.right.schema())
+        }))
+    });
     let (free, held): (Vec<_>, Vec<_>) = terms.into_iter().partition(|it| may_pass(it, input));
     let Some(held) = conjunction(held.into_iter().cloned()) else {
-        return rule(plan);
+        return if may_miscopy { without_copies(plan, rule) } else { rule(plan) };
     };
     let Some(free) = conjunction(free.into_iter().cloned()) else {
         return Ok(Transformed::no(plan));
@@ -98,7 +148,14 @@ fn conditions(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten) -> Rew
 
 /// Whether a condition on a plan's rows may be left to the rule.
 fn may_pass(condition: &Expr, plan: &LogicalPlan) -> bool {
+    let columns = || Vec::from_iter(condition.column_refs().into_iter().cloned().map(Expr::Column));
     match plan {
+        // One group may have both zeros, and must pass or fail as a whole.
+        LogicalPlan::Aggregate(_) | LogicalPlan::Distinct(_) | LogicalPlan::Window(_)
+            if tells_zeros_apart(condition, &columns(), plan.schema()) =>
+        {
+            false
+        }
         // A total has its row even if no row reaches it.
         LogicalPlan::Aggregate(aggregate)
             if aggregate.group_expr.iter().all(|key| matches!(key, Expr::GroupingSet(_))) =>

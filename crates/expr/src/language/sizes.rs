@@ -80,11 +80,13 @@ impl Around for Measured {
     fn invoke(&self, function: &ScalarUDF, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let name = function.name();
         // DataFusion would ask for room for a negative length as for a huge one.
-        if let ("lpad" | "rpad", Some(ColumnarValue::Array(counts))) = (name, call.args.get_mut(1))
-        {
-            let given = cast(counts, &Int64)?;
+        if let ("lpad" | "rpad", Some(counts)) = (name, call.args.get_mut(1)) {
+            let given = cast(&array(counts)?, &Int64)?;
             let least = given.as_primitive::<Int64Type>().unary::<_, Int64Type>(|it| it.max(0));
-            *counts = Arc::new(least);
+            *counts = match counts {
+                ColumnarValue::Array(_) => ColumnarValue::Array(Arc::new(least)),
+                ColumnarValue::Scalar(_) => ScalarValue::try_from_array(&least, 0)?.into(),
+            };
         }
         let of = |at, measure| Each::of(&call, at, measure);
         let total = |one: Each, other: Each| one.times(&other, call.number_rows);

@@ -2,8 +2,9 @@
 
 use arrow::array::ArrayRef;
 use datafusion::common::float_semantics::{has_float_leaf, normalize_floats};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::{Case, Expr, ExprSchemable};
+use datafusion::logical_expr::{Case, Expr, ExprSchemable, Operator};
 
 use super::kernel::Kernel;
 use super::parts::OneZeroKeys;
@@ -42,6 +43,35 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         *value = OneZero.of([std::mem::take(value)]);
     }
     Ok(expr)
+}
+
+/// Whether a condition may hold for one zero in any of these columns and not for the other. It
+/// cannot if it only compares them.
+pub fn tells_zeros_apart<'a>(
+    condition: &Expr,
+    columns: impl IntoIterator<Item = &'a Expr>,
+    schema: &DFSchema,
+) -> bool {
+    use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
+    let has_float = |it: &&Expr| it.get_type(schema).is_ok_and(|kind| has_float_leaf(&kind));
+    let floats = Vec::from_iter(columns.into_iter().filter(has_float));
+    let tells = |step: &Expr| {
+        let compares = match step {
+            Expr::BinaryExpr(it) => matches!(
+                it.op,
+                Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom
+            ),
+            Expr::Between(_) | Expr::InList(_) | Expr::IsNull(_) | Expr::IsNotNull(_) => true,
+            _ => false,
+        };
+        let mut uses = false;
+        step.apply_children(|operand| {
+            uses |= floats.contains(&operand);
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        Ok(uses && !compares)
+    };
+    !floats.is_empty() && condition.exists(tells).unwrap_or(true)
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
