@@ -117,7 +117,13 @@ async fn merge(
     let old = view.read(reader, view.plan(keys.filter()).await?);
 
     let (filter, keys) = (keys.filter().clone(), Some(keys));
-    let extent = Extent { filter, only: keys.clone(), inserts: keys, sources: Vec::new() };
+    let extent = Extent {
+        filter,
+        only: keys.clone(),
+        inserts: keys,
+        sources: Vec::new(),
+        views: Vec::new(),
+    };
     let edits = edits(old, numbers.clone().collect(), tag);
     let statement = Arc::new(Merge { extent, numbers, tag, by_hash: OnceLock::new() });
     let (operation, named_keys) = (Operation::Merge, Named::Keys(Vec::new()));

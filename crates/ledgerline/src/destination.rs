@@ -9,10 +9,11 @@ use ledgerline_data::{Shape, define, evolve};
 use ledgerline_format::{DataFile, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::draft::{Draft, Replacing};
 use crate::stage::Stager;
 use crate::{
-    Commit, Definition, Lake, Result, Rows, Staged, Table, TableId, TableOptions, TableView,
-    Version, invalid,
+    Commit, Definition, Lake, Result, Rows, Searched, Staged, Table, TableId, TableOptions,
+    TableView, Version, invalid,
 };
 
 /// A table with the columns that it had when a job was planned.
@@ -100,9 +101,22 @@ impl Destination {
         Self { table, shape, replaces: Some(old.version()) }
     }
 
+    /// The same, for a job that has also read this version of the table that it replaces.
+    pub(crate) fn having_read(self, version: Version) -> Self {
+        Self { replaces: self.replaces.map(|it| it.min(version)), ..self }
+    }
+
     /// Saves a table that was [reserved](Lake::reserve_or_replace), with these rows and no others.
     pub async fn fill(&self, rows: impl Into<Rows>) -> Result<Commit> {
-        self.create_with(self.stage(rows).await?.files).await
+        self.fill_from(&[], rows).await
+    }
+
+    /// The same, for rows that come from other tables. A replace is refused if what they have
+    /// searched in a serializable one has changed.
+    pub async fn fill_from(&self, sources: &[Searched], rows: impl Into<Rows>) -> Result<Commit> {
+        let files = self.stage(rows).await?.files;
+        let others = sources.iter().filter(|it| it.table().id != self.table.id);
+        self.create_with(files, others.map(Searched::draft).collect()).await
     }
 
     /// Its table.
@@ -144,10 +158,14 @@ impl Destination {
         self.table.stage_by_key(self.stager().await?, rows, deleted).await
     }
 
-    pub(crate) async fn create_with(&self, files: Vec<DataFile>) -> Result<Commit> {
+    pub(crate) async fn create_with(
+        &self,
+        files: Vec<DataFile>,
+        sources: Vec<Draft>,
+    ) -> Result<Commit> {
         if let Some(since) = self.replaces {
             let next = self.definition().clone();
-            return self.table.commit_replacement(since, next, files.into()).await;
+            return Replacing::commit(&self.table, (since, next), files.into(), sources).await;
         }
         let (Table { lake, id, name, .. }, definition) =
             (&self.table, (**self.definition()).clone());

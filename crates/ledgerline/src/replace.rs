@@ -5,24 +5,20 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use futures::future::BoxFuture;
-use futures::{StreamExt, TryStreamExt};
 use ledgerline_data::replace;
 use ledgerline_format::feature::REPLACE;
 use ledgerline_format::subscriber::WRITER;
-use ledgerline_format::{Basis, Change, Places};
-use ledgerline_manifest::attach_ids;
+use ledgerline_format::{Change, Places};
 
+use crate::draft::Replacing;
 use crate::{
-    Bounds, Commit, Definition, Destination, Error, Filter, Lake, Move, Offsets, Operation, Reason,
-    Result, Table, TableOptions, TableView, Target, Version, invalid, writers,
+    Commit, Definition, Destination, Error, Lake, Move, Offsets, Operation, Reason, Result, Table,
+    TableOptions, TableView, Target, Version, invalid, writers,
 };
-
-/// Each try after the first needs a compaction or a resolve to have landed within the one before.
-const TRIES: usize = 16;
 
 impl Lake {
     /// Like [`Self::reserve_table`], but if there is such a table, the destination
-    /// [replaces](TableView::replacement) it.
+    /// [replaces](TableView::replacement) its latest version. So call it before reading any rows for it.
     pub async fn reserve_or_replace(
         &self,
         name: &str,
@@ -64,23 +60,11 @@ impl Table {
     /// that the table holds. Any commit after `since` refuses it, but a compaction or a resolve.
     pub fn commit_replacement(
         &self,
-        mut since: Version,
+        since: Version,
         next: Arc<Definition>,
         rows: Change,
     ) -> BoxFuture<'_, Result<Commit>> {
-        Box::pin(async move {
-            for _ in 0..TRIES {
-                let now = self.view(Target::Latest).await?;
-                self.require_no_places().await?;
-                now.require_only_upkeep_after(since).await?;
-                since = now.version();
-                match now.replace_exactly(next.clone(), rows.clone()).await {
-                    Err(Error::Conflict { reason: Reason::Replaced, .. }) => {}
-                    result => return result,
-                }
-            }
-            Err(Error::Unavailable(format!("{:?} keeps being compacted; try again", self.name())))
-        })
+        Replacing::commit(self, (since, next), rows, Vec::new())
     }
 
     /// Stages a change by key. A warm handle may find fault with its rows by a key that the table has
@@ -149,39 +133,6 @@ impl Table {
         let (definition, resets) = (Some(Arc::new(next)), Some(name.to_owned()));
         let reset = Change { definition, resets, offsets, ..Change::default() };
         self.commit_change(Change { operation: Operation::Alter, ..reset }, None).await
-    }
-}
-
-impl TableView {
-    async fn require_only_upkeep_after(&self, version: Version) -> Result<()> {
-        let mut batches = self.log_view().commits_after(version).await?.boxed();
-        while let Some(commits) = batches.try_next().await? {
-            if let Some(rival) = commits.iter().find(|it| !it.change.operation.keeps_rows()) {
-                let (name, version) = (self.table().name(), rival.mark.version);
-                return Err(Error::conflict(name, version, Reason::Replaced));
-            }
-        }
-        Ok(())
-    }
-
-    async fn replace_exactly(&self, next: Arc<Definition>, rows: Change) -> Result<Commit> {
-        let (table, log, every_id) = (self.table(), self.log_view(), [0..=u64::MAX]);
-        let (remove, dead, totals) =
-            futures::try_join!(log.ids(), log.dead_rows(&every_id), log.totals())?;
-        // Only a search would tell how many rows the unresolved changes by key have taken.
-        let rows_removed = (log.backlog() == 0).then(|| totals.rows.saturating_sub(dead.len()));
-        let rows_added = rows.add.iter().map(|file| file.rows).sum();
-        let change = Change {
-            operation: Operation::Overwrite,
-            definition: Some(next),
-            remove,
-            retire: attach_ids(table.lake.logs().objects(), table.id, dead).await?,
-            taken: vec![Bounds::default()],
-            replaces: Some(Filter::ALL),
-            ..rows
-        };
-        let basis = Basis { version: self.version(), read: None, seen: None };
-        Ok(Commit { rows_added, rows_removed, ..table.commit_change(change, Some(basis)).await? })
     }
 }
 

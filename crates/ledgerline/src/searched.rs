@@ -8,8 +8,9 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use ledgerline_format::{Filter, Mark, conflict};
 
+use crate::draft::Draft;
 use crate::view::Reads;
-use crate::{Error, Reason, Result, Table, TableView, Target};
+use crate::{Error, Isolation, Lake, NamedView, Reason, Result, Table, TableView, Target};
 
 /// What has been searched in a view, by the bounds of its scans.
 #[derive(Clone, Debug)]
@@ -37,6 +38,12 @@ impl Searched {
         self.view.table()
     }
 
+    /// A draft that has read these rows, and writes nothing.
+    pub(crate) fn draft(&self) -> Draft {
+        let (table, base) = (self.table(), self.view.log_view().clone());
+        Draft::having_read(table, base, Isolation::default(), self.filters.lock().clone())
+    }
+
     /// The first commit so far that may have changed those rows, or has taken a name from a column.
     pub(crate) async fn first_change(&self) -> Result<Option<Mark>> {
         let (revision, latest) =
@@ -57,12 +64,6 @@ impl Searched {
         Ok(None)
     }
 
-    /// A conflict with the first of a statement's sources that may give other rows now, by its name.
-    pub async fn first_outdated(sources: &[Self]) -> Result<Option<Error>> {
-        let each = try_join_all(Vec::from_iter(sources.iter().map(Self::outdated))).await?;
-        Ok(each.into_iter().flatten().next())
-    }
-
     async fn outdated(&self) -> Result<Option<Error>> {
         let table = self.table();
         let found =
@@ -74,5 +75,21 @@ impl Searched {
             Err(error) => return Err(error),
         };
         Ok(Some(Error::conflict(table.name(), version, Reason::ReadChanged)))
+    }
+}
+
+impl Lake {
+    /// A conflict with the first of a statement's tables and views that may give other rows now, by
+    /// its name.
+    pub async fn first_outdated(
+        &self,
+        tables: &[Searched],
+        views: &[NamedView],
+    ) -> Result<Option<Error>> {
+        let (tables, views) = futures::try_join!(
+            try_join_all(Vec::from_iter(tables.iter().map(Searched::outdated))),
+            try_join_all(Vec::from_iter(views.iter().map(|it| it.outdated(self, Target::Latest))))
+        )?;
+        Ok(tables.into_iter().chain(views).flatten().next())
     }
 }

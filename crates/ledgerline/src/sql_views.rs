@@ -70,6 +70,17 @@ impl NamedView {
     pub fn schema(&self) -> SchemaRef {
         Shape::new(self.definition().clone()).schema().clone()
     }
+
+    /// A conflict, unless its name stands for this very version at the target.
+    pub(crate) async fn outdated(&self, lake: &Lake, target: Target) -> Result<Option<Error>> {
+        let version = match lake.sql_view(&self.name, target).await {
+            Ok(now) if (now.id(), now.version()) == (self.id(), self.version()) => return Ok(None),
+            Ok(now) => now.version(),
+            Err(Error::NotFound(_) | Error::Expired(_)) => self.version(),
+            Err(error) => return Err(error),
+        };
+        Ok(Some(Error::conflict(&self.name, version, Reason::Definition)))
+    }
 }
 
 impl Lake {

@@ -13,7 +13,8 @@ use ledgerline_data::{Assignments, Keys};
 use crate::draft::Draft;
 use crate::view::filter_of;
 use crate::{
-    Commit, Edit, Error, Expression, Filter, NotRedone, Predicate, Result, Searched, Table,
+    Commit, Edit, Error, Expression, Filter, NamedView, NotRedone, Predicate, Result, Searched,
+    Table,
 };
 
 /// A statement is run from the start this many times at most.
@@ -49,6 +50,8 @@ pub struct Extent {
     pub inserts: Option<Arc<Keys>>,
     /// What it has read of other tables, unless it named their versions.
     pub sources: Vec<Searched>,
+    /// The views that it has read.
+    pub views: Vec<NamedView>,
 }
 
 /// Says that a write is all that its transaction does.
@@ -146,7 +149,7 @@ impl Draft {
         let only = predicate.as_ref().filter(|_| !view.definition().key.is_empty());
         let only = only.and_then(|it| it.only_keys(view.shape()));
         let only = only.map(|hashes| Arc::new(Keys::new(hashes, filter.clone())));
-        let extent = Extent { filter, only, inserts: None, sources: Vec::new() };
+        let extent = Extent { filter, only, inserts: None, sources: Vec::new(), views: Vec::new() };
         let statement = Arc::new(ByCondition { extent, predicate, assignments });
         let sets_key = statement.assignments.as_ref().is_some_and(Assignments::sets_key);
         let redo = if sets_key { Err(NotRedone::SetsKey) } else { Ok(statement.clone() as _) };

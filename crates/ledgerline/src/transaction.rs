@@ -3,6 +3,7 @@
 mod member;
 mod names;
 mod reads;
+mod sql_views;
 mod table;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ pub(crate) use self::names::Habits;
 use self::names::Names;
 pub(crate) use self::reads::RecentTables;
 use self::reads::fit_to_reads;
+use self::sql_views::SqlViews;
 pub use self::table::TransactionTable;
 use crate::alter::is_out_of_date;
 use crate::draft::counts::{self, RowCount};
@@ -43,6 +45,7 @@ pub struct Transaction {
     isolation: Isolation,
     cut: SharedCut,
     names: Arc<Names>,
+    sql_views: Arc<SqlViews>,
     /// Whether a snapshot has fixed its versions.
     is_of_snapshot: bool,
     on_conflict: OnConflict,
@@ -55,7 +58,7 @@ impl Lake {
     /// Begins a transaction. Makes no request. A table's own isolation applies if it is stricter.
     pub fn transaction(&self, isolation: Isolation) -> Transaction {
         let tables = Arc::new(Mutex::new(Some(BTreeMap::new())));
-        let (names, done) = Default::default();
+        let (names, sql_views, done) = Default::default();
         let cut = match isolation {
             Isolation::Serializable => SharedCut::default(),
             Isolation::WriteSerializable => SharedCut::in_turn(),
@@ -66,6 +69,7 @@ impl Lake {
             isolation,
             cut,
             names,
+            sql_views,
             is_of_snapshot: false,
             on_conflict,
             done,
@@ -316,10 +320,14 @@ impl Transaction {
         let (tables, batches): (Vec<_>, Vec<_>) = drafts.iter().filter_map(|it| it.batch()).unzip();
         let checks = async {
             counts::check(&self.cut, &drafts).await?;
-            together::check_one_snapshot(&self.cut, drafts).await
+            let tables = together::check_one_snapshot(&self.cut, &drafts, self.time_of_views());
+            futures::try_join!(tables, self.check_views(&drafts)).map(drop)
         };
+        // One table that is only read is of one instant with its views, or the checks fail.
+        let has_parts = members.len() > 1 || !batches.is_empty();
+        let views = if has_parts { self.drafts_of_views() } else { Vec::new() };
         let result = match Box::pin(checks).await {
-            Ok(()) => commit_members(members).await,
+            Ok(()) => commit_members(members, views).await,
             Err(error) => Err(error),
         };
         let Err(error) = result else { return result };
@@ -341,16 +349,20 @@ impl Transaction {
 }
 
 /// Commits their drafts, and again if some of the writes went by columns that were out of date.
-async fn commit_members(mut members: Vec<Member>) -> Result<Vec<(Table, Commit)>> {
+async fn commit_members(
+    mut members: Vec<Member>,
+    views: Vec<Draft>,
+) -> Result<Vec<(Table, Commit)>> {
     if members.iter().any(Member::has_kept) {
-        let first = draft::commit(members.iter().map(|it| it.draft.clone()).collect()).await;
+        let drafts = members.iter().map(|it| &it.draft).chain(&views);
+        let first = draft::commit(drafts.cloned().collect()).await;
         if !first.as_ref().is_err_and(is_out_of_date)
             || !try_join_all(members.iter_mut().map(Member::settle)).await?.contains(&true)
         {
             return first;
         }
     }
-    draft::commit(members.into_iter().map(|it| it.draft).collect()).await
+    draft::commit(members.into_iter().map(|it| it.draft).chain(views).collect()).await
 }
 
 fn ended() -> Error {

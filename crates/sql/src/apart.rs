@@ -18,7 +18,7 @@ use arrow::row::{RowConverter, SortField};
 use datafusion::logical_expr::dml::InsertOp;
 use datafusion::sql::sqlparser::ast::Statement;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline::{Apart, Error, Result, Searched, TableView, Transaction, Version};
+use ledgerline::{Apart, Error, NamedView, Result, Searched, TableView, Transaction, Version};
 use ledgerline_data::Batches;
 
 use crate::engine::Engine;
@@ -32,6 +32,8 @@ pub struct Sources {
     pub views: Vec<TableView>,
     /// What the write searches in each of those.
     pub searched: Vec<Searched>,
+    /// The views of SQL that it reads.
+    pub sql_views: Vec<NamedView>,
     /// Whether it reads `information_schema`, whose rows have no version.
     pub has_information: bool,
     agreed: Option<Agreed>,
@@ -46,7 +48,8 @@ struct Agreed {
 
 impl Sources {
     fn new(wanted: &Wanted, views: Vec<TableView>, agreed: Option<Agreed>) -> Self {
-        Self { views, searched: Vec::new(), has_information: wanted.has_information(), agreed }
+        let (sql_views, has_information) = (wanted.sql_views(), wanted.has_information());
+        Self { views, searched: Vec::new(), sql_views, has_information, agreed }
     }
 
     /// Has its views note what is searched in them.

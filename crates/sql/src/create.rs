@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::{
     self, CastKind, ColumnDef, ColumnOption, CreateTable, CreateTableOptions, Expr, SqlOption,
     TableConstraint,
 };
-use ledgerline::{Destination, Error, Isolation, Lake, Result, TableOptions, TableView};
+use ledgerline::{Error, Isolation, Lake, Reason, Result, TableOptions};
 use ledgerline_data::Shape;
 use ledgerline_data::extension::json_as_text;
 use ledgerline_data::uuids::marked;
@@ -17,6 +17,7 @@ use crate::engine::{Engine, select};
 use crate::insert::fitted;
 use crate::primary_key::with_distinct_keys;
 use crate::relations::lake_name;
+use crate::tables::Wanted;
 use crate::{invalid, refuse, unsupported};
 
 #[derive(Debug)]
@@ -60,23 +61,15 @@ impl Create {
         Ok(Self { name, if_not_exists, may_replace, columns, key, partition_by, settings, query })
     }
 
-    /// The table that it makes.
-    pub fn name(&self) -> &str {
-        &self.name
-    }
-
     /// Whether a second run would do nothing, and the first writes no rows.
     pub fn only_ensures(&self) -> bool {
         self.if_not_exists && self.query.is_none()
     }
 
-    /// The tables that its query reads must be in `engine`. If one has its name, it has `read` that version.
-    pub async fn run(
-        mut self,
-        lake: &Lake,
-        read: Option<&TableView>,
-        engine: &Engine,
-    ) -> Result<()> {
+    /// Its query reads the tables that are `wanted`.
+    pub async fn run(mut self, lake: &Lake, wanted: &Wanted, engine: &Engine) -> Result<()> {
+        let target = (self.may_replace && self.query.is_some()).then_some(&*self.name);
+        let (sources, old) = wanted.load_beside(target, lake, engine).await?;
         let mut fields = Vec::new();
         for ColumnDef { name, data_type, options } in &self.columns {
             let is_required = options.iter().any(|option| option.option == ColumnOption::NotNull);
@@ -85,7 +78,8 @@ impl Create {
         }
         let created = match self.query.take() {
             None if self.may_replace => {
-                let to = self.destination(lake, None, &self.schema(fields)).await?;
+                let (schema, given) = (self.schema(fields), |it: &mut _| self.give(it));
+                let to = lake.reserve_or_replace(&self.name, &schema, given).await?;
                 to.fill(Vec::new()).await.map(drop)
             }
             None => {
@@ -102,30 +96,25 @@ impl Create {
                 }
                 let schema = self.schema(fields);
                 let fill = async {
-                    let to = self.destination(lake, read, &schema).await?;
+                    let to = match &old {
+                        Some(old) => old.replacement(&schema, |it| self.give(it)).await?,
+                        None => lake.reserve_table(&self.name, &schema, &self.options()).await?,
+                    };
                     let shape = Shape::new(to.definition().clone());
-                    to.fill(with_distinct_keys(rows.stream(), shape)?).await.map(drop)
+                    to.fill_from(sources, with_distinct_keys(rows.stream(), shape)?).await.map(drop)
                 };
                 fill.await
             }
         };
         match created {
             Err(Error::AlreadyExists(_)) if self.if_not_exists => Ok(()),
+            Err(taken @ Error::AlreadyExists(_)) if self.may_replace => {
+                let rival = async { lake.table(&self.name).await?.version().await };
+                Err(rival
+                    .await
+                    .map_or(taken, |it| Error::conflict(&self.name, it, Reason::Replaced)))
+            }
             created => created,
-        }
-    }
-
-    async fn destination(
-        &self,
-        lake: &Lake,
-        read: Option<&TableView>,
-        schema: &Schema,
-    ) -> Result<Destination> {
-        let given = |options: &mut TableOptions| self.give(options);
-        match read {
-            _ if !self.may_replace => lake.reserve_table(&self.name, schema, &self.options()).await,
-            Some(old) => old.replacement(schema, given).await,
-            None => lake.reserve_or_replace(&self.name, schema, given).await,
         }
     }
 

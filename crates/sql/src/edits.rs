@@ -105,8 +105,8 @@ pub async fn apply(
 
     let rerun = |()| {
         let others = sources.searched.iter().filter(|it| it.table().id() != view.table().id());
-        let extent =
-            redo::extent_of(&plan, shape, source.as_ref(), inserts, others.cloned().collect());
+        let read = (others.cloned().collect(), sources.sql_views.clone());
+        let extent = redo::extent_of(&plan, shape, source.as_ref(), inserts, read);
         let (shape, layout, engine) = (shape.clone(), layout.clone(), engine.clone());
         Arc::new(Rerun { plan, source, extent, shape, layout, answer, engine }) as _
     };

@@ -2,6 +2,7 @@
 //!
 //! Every pass then meets the same rows, even if a part draws them at random, and reads no other table.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -76,7 +77,18 @@ pub fn sides(plan: &LogicalPlan) -> Vec<LogicalPlan> {
         found.push(node.clone());
         Ok(TreeNodeRecursion::Jump)
     });
+    // One may equal a part of another, which could no longer be found once that part was replaced.
+    found.sort_by_cached_key(|side| Reverse(steps_of(side)));
     found
+}
+
+fn steps_of(plan: &LogicalPlan) -> usize {
+    let mut steps = 0;
+    let _ = plan.apply_with_subqueries(|_| {
+        steps += 1;
+        Ok(TreeNodeRecursion::Continue)
+    });
+    steps
 }
 
 /// Whether a part can be run by itself: it needs no outer row, and no subquery that is named outside it.

@@ -8,7 +8,7 @@ use datafusion::logical_expr::LogicalPlan;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use ledgerline::{Edit, Extent, Filter, NotRedone, Result, Searched, Statement};
+use ledgerline::{Edit, Extent, Filter, NamedView, NotRedone, Result, Searched, Statement};
 use ledgerline_data::memory::Allowance;
 use ledgerline_data::{Keys, Shape, key_hashes};
 use ledgerline_expr::language::{may_vary, with_one_nan};
@@ -99,19 +99,19 @@ pub fn extent_of(
     shape: &Shape,
     source: Option<&Source>,
     inserts: bool,
-    sources: Vec<Searched>,
+    (sources, views): (Vec<Searched>, Vec<NamedView>),
 ) -> Extent {
     let joined = source.filter(|it| it.drops_the_rest).map(|it| it.keys.clone());
     let by_key = joined.as_ref().map_or(Filter::ALL, |keys| keys.filter().clone());
     if inserts {
         // A row that it does not match may still have a key that it would insert.
         let inserts = source.map(|it| it.keys.clone());
-        return Extent { filter: by_key, only: joined, inserts, sources };
+        return Extent { filter: by_key, only: joined, inserts, sources, views };
     }
     let filter = Filter::And(vec![filter_of(plan, shape), by_key]);
     let only =
         joined.or_else(|| Some(Arc::new(Keys::new(only_keys(plan, shape)?, filter.clone()))));
-    Extent { filter, only, inserts: None, sources }
+    Extent { filter, only, inserts: None, sources, views }
 }
 
 impl Statement for Rerun {

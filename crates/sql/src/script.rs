@@ -6,9 +6,12 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::mem::replace;
 
-use ledgerline::{Error, Result, Sent};
+use futures::future::join_all;
+use ledgerline::{Error, Result, Sent, Transaction};
 
 use crate::statement::{Kind, check_transactions, parse_with};
+use crate::tables::Scope;
+use crate::views::Views;
 use crate::{Answer, Inputs, Session, Statement, invalid};
 
 /// The statements that are still to run, and what those before them have done.
@@ -122,7 +125,8 @@ impl Script {
 
     /// A write is refused if its tables were first used apart and changed in between, as busy ones
     /// always have. So those that a transaction's writes will read together are fixed at its start.
-    /// The tables of its inserts are looked up then too, all at once.
+    /// Their other sources are opened, so that each can be read to fit those before it. The tables of
+    /// its inserts are looked up then too, all at once.
     async fn look_ahead(&mut self, session: &Session) {
         let has_looked = replace(&mut self.has_looked_ahead, session.transaction().is_some());
         let Some(transaction) = session.transaction().filter(|_| !has_looked) else { return };
@@ -134,7 +138,12 @@ impl Script {
             _ => None,
         });
         let targets = Vec::from_iter(BTreeSet::from_iter(targets));
+        let read = BTreeSet::from_iter(writes.clone().flat_map(|it| it.wanted.names()));
+        let has_sources = writes.clone().any(|it| it.wanted.has_sources(it.kind.target()));
         let names = BTreeSet::from_iter(writes.filter_map(|it| it.wanted.together()).flatten());
+        if has_sources && read.len() > names.len().max(1) {
+            open_with_views(transaction, read).await;
+        }
         let names = Vec::from_iter(names.into_iter().cloned());
         if !names.is_empty() {
             // Each statement still checks its own tables, and meets any error for itself.
@@ -162,6 +171,15 @@ impl Script {
             }
             _ => error,
         }
+    }
+}
+
+/// Opens these tables, and those that these views read. Each statement meets any error for itself.
+async fn open_with_views(transaction: &Transaction, names: BTreeSet<String>) {
+    let found = join_all(names.iter().map(|name| transaction.table(name))).await;
+    let others = names.into_iter().zip(found).filter_map(|(name, it)| it.err().map(|_| name));
+    if let Ok(views) = Views::named(others.collect(), (transaction.lake(), &Scope::Latest)).await {
+        join_all(views.within.iter().map(|name| transaction.table(name))).await;
     }
 }
 

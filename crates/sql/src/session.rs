@@ -124,8 +124,12 @@ impl Session {
             }
             (kind, _) => {
                 let target = kind.target().cloned();
-                let answer = match (self.execute(kind, wanted, &terms).await, source) {
-                    (Err(missing @ Error::NotFound(_)), Some(source)) => {
+                let first = match wanted.names_a_kept_view(&self.scope) {
+                    true => Err(Error::NotFound("the transaction has read this as a view".into())),
+                    false => self.execute(kind, &wanted, &terms).await,
+                };
+                let answer = match (first, source) {
+                    (Err(missing @ Error::NotFound(_)), Some(source)) if !wanted.has_started() => {
                         Box::pin(self.execute_with_views(&source, target, &terms, missing)).await
                     }
                     (answer, _) => answer,
@@ -159,9 +163,11 @@ impl Session {
             }
             source.qualified.extend(views.within.iter().cloned());
             let (kind, wanted) = source.prepare()?;
-            match self.execute(kind, wanted.within(scope).through(views.clone()), terms).await {
+            let wanted = wanted.within(scope).through(views.clone());
+            match self.execute(kind, &wanted, terms).await {
+                // It has read no row yet, so it may take another snapshot.
                 Err(error @ (Error::Conflict { .. } | Error::NotFound(_)))
-                    if views.check_unchanged(lake, scope).await.is_err() =>
+                    if !views.have_held() && views.first_outdated(lake).await?.is_some() =>
                 {
                     failure = error;
                 }
@@ -203,13 +209,13 @@ impl Session {
         }
     }
 
-    async fn execute(&self, kind: Kind, wanted: Wanted, terms: &Terms) -> Result<Answer> {
+    async fn execute(&self, kind: Kind, wanted: &Wanted, terms: &Terms) -> Result<Answer> {
         let (lake, engine) = (&self.lake, Engine::new(self.lake.memory_limit())?);
         match (kind, &self.scope) {
             (Kind::Query(query), Scope::Latest)
                 if wanted.is_all_current() && lake.cache().is_some() =>
             {
-                Box::pin(crate::early::answer(*query, &wanted, lake, &engine)).await
+                Box::pin(crate::early::answer(*query, wanted, lake, &engine)).await
             }
             (Kind::Query(query), scope) => {
                 let notes_reads = wanted.load_query(&query, lake, scope, &engine).await?;
@@ -227,12 +233,9 @@ impl Session {
             (Kind::Alter(alter), _) => {
                 alter.run(&lake.noting(&terms.note)?, &engine).await.map(|()| Answer::nothing())
             }
-            (Kind::Create(create), scope) => {
+            (Kind::Create(create), _) => {
                 let lake = &lake.noting(&terms.note)?;
-                let views = scope.views(lake, &wanted.names()).await?;
-                wanted.load_with(lake, scope, &views, &engine).await?;
-                let read = wanted.among(&views, create.name());
-                create.run(lake, read, &engine).await.map(|()| Answer::nothing())
+                Box::pin(create.run(lake, wanted, &engine)).await.map(|()| Answer::nothing())
             }
             (Kind::Drop { table, if_exists }, _) => {
                 let dropped = ddl::drop_named(lake, ledgerline::Kind::Table, &table, if_exists);
@@ -243,21 +246,20 @@ impl Session {
                 done.map(|()| Answer::nothing())
             }
             (write, Scope::Transaction(transaction)) => {
-                let (rows, count) =
-                    stage(write, &wanted, terms, transaction, None, &engine).await?;
+                let (rows, count) = stage(write, wanted, terms, transaction, None, &engine).await?;
                 Ok(Answer::report([("rows", numbers([rows]))])?.showing(count))
             }
             (Kind::Insert(insert), Scope::Latest) if insert.how != InsertOp::Overwrite => {
-                insert_alone(insert, &wanted, terms, lake, engine).await
+                insert_alone(insert, wanted, terms, lake, engine).await
             }
             (Kind::Change(change), Scope::Latest) => {
                 let attempt = |run| async {
                     let (change, engine) = (Kind::Change(change.clone()), engine.twin()?);
-                    Box::pin(write_alone(change, &wanted, terms, lake, Some(run), &engine)).await
+                    Box::pin(write_alone(change, wanted, terms, lake, Some(run), &engine)).await
                 };
                 Run::until_saved(attempt).await
             }
-            (write, Scope::Latest) => write_alone(write, &wanted, terms, lake, None, &engine).await,
+            (write, Scope::Latest) => write_alone(write, wanted, terms, lake, None, &engine).await,
         }
     }
 }
@@ -285,7 +287,13 @@ async fn insert_alone(
         ))
         .await
         {
-            Err(Error::Conflict { reason, .. }) if may_pass(reason) => {
+            Err(Error::Conflict { reason, version, not_redone: None, .. })
+                if may_pass(reason) && wanted.has_started() =>
+            {
+                // The winner may have deleted one of its keys from its source too.
+                if reason.is_over_rows() {
+                    wanted.require_same_sources(lake, &insert.table, version).await?;
+                }
                 engine = Engine::new(lake.memory_limit())?
             }
             result => return result,
@@ -345,10 +353,10 @@ async fn stage(
     let mut counted = None;
     let made = async {
         let sources = Box::pin(Sources::of(&write, wanted, within, engine)).await?.watched();
-        wanted.note_start(&sources.searched);
         wanted
             .load_with(within.lake(), &Scope::Transaction(within.clone()), &sources.views, engine)
             .await?;
+        wanted.note_start(&sources.searched);
         let table = terms.target(within, &name).await?;
         match write {
             Kind::Insert(rows) => insert(rows, &sources, &table, engine).await,

@@ -11,9 +11,10 @@ use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::{
     self, Ident, Query, SelectItem, SetExpr, TableAlias, TableFactor, TableVersion, VisitorMut,
 };
+use futures::future::OptionFuture;
 use ledgerline::{
-    Error, Isolation, Lake, NotRedone, Reason, Result, Searched, Snapshot, TableView, Target,
-    Transaction, Version,
+    Error, Isolation, Lake, NamedView, NotRedone, Reason, Result, Searched, Snapshot, TableView,
+    Target, Transaction, Version,
 };
 use ledgerline_expr::walk;
 
@@ -28,8 +29,9 @@ use crate::views::Views;
 use crate::{Frame, failed, invalid, unsupported};
 
 /// Where a statement finds the tables for which it names no version.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub enum Scope {
+    #[default]
     Latest,
     Snapshot(Snapshot),
     Transaction(Transaction),
@@ -125,6 +127,11 @@ impl Wanted {
         Some(&self.current).filter(|names| names.len() > 1)
     }
 
+    /// Whether it reads the latest rows of any table but its target.
+    pub fn has_sources(&self, target: Option<&String>) -> bool {
+        self.current.iter().any(|name| Some(name) != target)
+    }
+
     /// Whether it reads `information_schema`.
     pub fn has_information(&self) -> bool {
         !self.information.is_empty()
@@ -135,10 +142,26 @@ impl Wanted {
         self.first_start.get_or_init(|| searched.to_vec());
     }
 
+    /// Whether it has its snapshot. It must then never be run on another.
+    pub fn has_started(&self) -> bool {
+        self.first_start.get().is_some()
+    }
+
+    /// The views that it reads.
+    pub fn sql_views(&self) -> Vec<NamedView> {
+        self.views.read()
+    }
+
+    /// Whether one of its names is that of a view which its transaction has kept.
+    pub fn names_a_kept_view(&self, scope: &Scope) -> bool {
+        let Scope::Transaction(within) = scope else { return false };
+        self.current.iter().any(|name| within.sql_view(name).is_some())
+    }
+
     /// The transaction for one start of a write that stands alone.
     pub async fn transaction(&self, lake: &Lake, target: Option<&String>) -> Result<Transaction> {
         if let Some(first) = self.first_start.get() {
-            return lake.transaction_of(self.views_again(first, target).await?).await;
+            return lake.transaction_of(self.views_again(lake, first, target).await?).await;
         } else if self.together().is_none() {
             return Ok(lake.transaction_of_one_table());
         }
@@ -149,24 +172,64 @@ impl Wanted {
     /// Fails unless they are one snapshot, in all that it has searched.
     async fn views_again(
         &self,
+        lake: &Lake,
         first: &[Searched],
         target: Option<&String>,
     ) -> Result<Vec<TableView>> {
-        let (own, sources): (Vec<_>, Vec<_>) = first
-            .iter()
-            .cloned()
-            .partition(|it| target.is_some_and(|name| name == it.table().name()));
-        let mut views = Vec::from_iter(sources.iter().map(|it| it.view().clone()));
-        for own in own {
+        let is_own = |it: &&Searched| target.is_some_and(|name| name == it.table().name());
+        let mut views =
+            Vec::from_iter(first.iter().filter(|it| !is_own(it)).map(|it| it.view().clone()));
+        if let Some(own) = first.iter().find(is_own) {
             let latest = views.push_mut(own.table().view(Target::Latest).await?);
-            let unknown =
-                Error::conflict(own.table().name(), latest.version(), Reason::ReadChanged);
-            let outdated = Searched::first_outdated(&sources).await?;
-            if let Some(conflict) = outdated.or(self.has_information().then_some(unknown)) {
-                return Err(conflict.not_redone(NotRedone::SourceChanged));
-            }
+            self.require_same_sources(lake, own.table().name(), latest.version()).await?;
         }
         Ok(views)
+    }
+
+    /// Fails unless the sources of its first start still go with this version of its target.
+    pub async fn require_same_sources(
+        &self,
+        lake: &Lake,
+        target: &str,
+        version: Version,
+    ) -> Result<()> {
+        let first = self.first_start.get().into_iter().flatten();
+        let sources = Vec::from_iter(first.filter(|it| it.table().name() != target).cloned());
+        let unknown =
+            self.has_information().then(|| Error::conflict(target, version, Reason::ReadChanged));
+        let outdated = lake.first_outdated(&sources, &self.sql_views()).await?.or(unknown);
+        outdated.map_or(Ok(()), |conflict| Err(conflict.not_redone(NotRedone::SourceChanged)))
+    }
+
+    /// Gives `engine` its tables, for a `CREATE TABLE` that may replace `target`. Gives what is
+    /// searched in them, and the target's version in the same snapshot, if it has one.
+    pub async fn load_beside(
+        &self,
+        target: Option<&str>,
+        lake: &Lake,
+        engine: &Engine,
+    ) -> Result<(&[Searched], Option<TableView>)> {
+        let names = self.names();
+        let with_target = async |target: &str| {
+            let all = Vec::from_iter(&self.current | &BTreeSet::from([target.to_owned()]));
+            match lake.snapshot(Some(&all), None).await {
+                Ok(snapshot) => Ok(Some(snapshot)),
+                // It is missing before the sources are read, so one that comes later refuses it.
+                Err(Error::NotFound(_)) => match lake.table(target).await {
+                    Err(Error::NotFound(_)) => Ok(None),
+                    Ok(_) => lake.snapshot(Some(&all), None).await.map(Some),
+                    Err(error) => Err(error),
+                },
+                Err(error) => Err(error),
+            }
+        };
+        let snapshot = OptionFuture::from(target.map(with_target)).await.transpose()?.flatten();
+        let old =
+            snapshot.as_ref().zip(target).and_then(|(it, name)| it.tables().get(name).cloned());
+        let mut views = snapshot.map_or(Scope::Latest, Scope::Snapshot).views(lake, &names).await?;
+        let searched = Vec::from_iter(views.iter_mut().map(Searched::watch));
+        self.load_with(lake, &Scope::Latest, &views, engine).await?;
+        Ok((self.first_start.get_or_init(|| searched), old))
     }
 
     /// The tables for which it names no version.
@@ -223,7 +286,7 @@ impl Wanted {
         for (name, view) in self.past.get().into_iter().flatten() {
             engine.add(name, Provider(view.clone()))?;
         }
-        Box::pin(self.views.check(lake, scope, engine)).await
+        Box::pin(self.views.check(lake, engine)).await
     }
 
     async fn past_views(
@@ -318,8 +381,11 @@ impl Scope {
     async fn table(&self, lake: &Lake, name: &str) -> Result<ledgerline::Table> {
         match self {
             Self::Transaction(transaction) => Ok(transaction.table(name).await?.table().clone()),
-            Self::Snapshot(snapshot) if let Ok(view) = snapshot.table(name) => {
-                Ok(view.table().clone())
+            Self::Snapshot(snapshot)
+                if snapshot.tables().contains_key(name)
+                    || snapshot.sql_views().contains_key(name) =>
+            {
+                Ok(snapshot.table(name)?.table().clone())
             }
             _ => lake.table(name).await,
         }

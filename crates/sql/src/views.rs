@@ -3,6 +3,7 @@
 //! A statement is first tried as if it had none, and so pays for no look at their names.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use datafusion::sql::sqlparser::ast::{self, Query, TableFactor, VisitMut};
 use futures::future::{BoxFuture, try_join_all};
@@ -35,6 +36,10 @@ pub struct Views {
     pub found: BTreeMap<String, Expanded>,
     /// The names that those read, for which no frame may stand.
     pub within: BTreeSet<String>,
+    /// Where they were found.
+    scope: Scope,
+    /// Whether they have been found to be of one snapshot with the statement's tables.
+    have_held: AtomicBool,
 }
 
 impl Views {
@@ -42,13 +47,19 @@ impl Views {
     pub async fn expand(
         sql: &mut (impl VisitMut + Send),
         frames: &BTreeSet<String>,
-        (lake, scope): (&Lake, &Scope),
+        place: (&Lake, &Scope),
     ) -> Result<Self> {
-        let mut finder = Finder { lake, scope, looked_up: BTreeMap::new(), views: Self::default() };
         set_apart(sql, "");
         let names = &names_in(sql)? - frames;
-        finder.find(names.clone(), Vec::new()).await?;
-        finder.views.put_in(sql, &names).map(|()| finder.views)
+        let views = Self::named(names.clone(), place).await?;
+        views.put_in(sql, &names).map(|()| views)
+    }
+
+    /// Those of these names that are views, and the views that they read.
+    pub async fn named(names: BTreeSet<String>, (lake, scope): (&Lake, &Scope)) -> Result<Self> {
+        let views = Self { scope: scope.clone(), ..Self::default() };
+        let mut finder = Finder { lake, scope, looked_up: BTreeMap::new(), views };
+        finder.find(names, Vec::new()).await.map(|()| finder.views)
     }
 
     pub fn put_in(&self, sql: &mut impl VisitMut, names: &BTreeSet<String>) -> Result<()> {
@@ -75,8 +86,11 @@ impl Views {
     }
 
     /// Fails unless they go with the tables that `engine` has just been given.
-    pub async fn check(&self, lake: &Lake, scope: &Scope, engine: &Engine) -> Result<()> {
-        self.check_unchanged(lake, scope).await?;
+    pub async fn check(&self, lake: &Lake, engine: &Engine) -> Result<()> {
+        if !self.have_held() {
+            self.first_outdated(lake).await?.map_or(Ok(()), Err)?;
+            self.hold()?;
+        }
         // Within an expression, a column that a view has lost might be taken for one of the outer query's.
         for (name, Expanded { view, query }) in &self.found {
             let mut alone = ast::Statement::Query(query.clone());
@@ -103,20 +117,37 @@ impl Views {
         }
     }
 
+    /// Each as it was read.
+    pub fn read(&self) -> Vec<NamedView> {
+        self.found.values().map(|it| it.view.clone()).collect()
+    }
+
+    /// From then on their statement has its snapshot, and a change of one is that of a source.
+    pub fn have_held(&self) -> bool {
+        self.have_held.load(Relaxed)
+    }
+
     /// If none has changed, they are of one snapshot with all that was read since they were found.
-    pub async fn check_unchanged(&self, lake: &Lake, scope: &Scope) -> Result<()> {
-        let check = async |(name, Expanded { view, .. }): (&String, &Expanded)| match look_up(
-            lake, scope, name,
-        )
-        .await?
+    /// A transaction answers at its commit for those that it has kept.
+    pub async fn first_outdated(&self, lake: &Lake) -> Result<Option<Error>> {
+        let mut views = self.read();
+        match &self.scope {
+            Scope::Latest => {}
+            Scope::Snapshot(_) => views.clear(),
+            Scope::Transaction(within) => views.retain(|it| within.sql_view(it.name()).is_none()),
+        }
+        lake.first_outdated(&[], &views).await
+    }
+
+    fn hold(&self) -> Result<()> {
+        // Another thread's statement may have given the transaction another text meanwhile.
+        if let Scope::Transaction(within) = &self.scope
+            && let Some(view) = self.read().iter().find(|it| !within.keep_view(it))
         {
-            Some(now) if (now.id(), now.version()) == (view.id(), view.version()) => Ok(()),
-            now => {
-                let version = now.map_or(view.version(), |it| it.version());
-                Err(Error::conflict(name, version, Reason::Definition))
-            }
-        };
-        try_join_all(Vec::from_iter(self.found.iter().map(check))).await.map(drop)
+            return Err(Error::conflict(view.name(), view.version(), Reason::Definition));
+        }
+        self.have_held.store(true, Relaxed);
+        Ok(())
     }
 }
 
@@ -134,8 +165,12 @@ pub fn noted(view: &NamedView, property: &str, text: &str) -> Option<Value> {
 
 /// The view with this name, if that is a view's.
 pub async fn look_up(lake: &Lake, scope: &Scope, name: &str) -> Result<Option<NamedView>> {
-    if let Scope::Snapshot(snapshot) = scope {
-        return Ok(snapshot.sql_views().get(name).cloned());
+    match scope {
+        Scope::Snapshot(snapshot) => return Ok(snapshot.sql_views().get(name).cloned()),
+        Scope::Transaction(within) if let Some(kept) = within.sql_view(name) => {
+            return Ok(Some(kept));
+        }
+        _ => {}
     }
     match lake.sql_view(name, Target::Latest).await {
         Err(Error::NotFound(_) | Error::InvalidInput(_)) => Ok(None),

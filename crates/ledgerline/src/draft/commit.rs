@@ -33,7 +33,9 @@ pub async fn commit_beside(draft: Draft, mut sources: Vec<Draft>) -> Result<Comm
 /// Commits all the drafts or none. Gives the commit of each table that was written to.
 pub fn commit(mut drafts: Vec<Draft>) -> BoxFuture<'static, Result<Vec<(Table, Commit)>>> {
     Box::pin(async move {
-        check_only_read(&drafts).await?;
+        if drafts.iter().any(Draft::has_written) {
+            check_only_read(&drafts).await?;
+        }
         let has_part =
             |draft: &Draft| draft.effect.operation.is_some() || draft.conditions.has_reads();
         for draft in drafts.iter().filter(|it| !has_part(it)) {

@@ -22,6 +22,7 @@ mod partial;
 pub mod premise;
 mod rebase;
 pub mod redo;
+mod replace;
 mod restage;
 mod rows;
 mod since;
@@ -32,7 +33,7 @@ pub mod together;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ledgerline_format::DataFile;
+use ledgerline_format::{DataFile, Filter};
 use ledgerline_log::View;
 
 pub use commit::{commit, commit_beside, commit_one};
@@ -43,6 +44,7 @@ pub use keyed::Keyed;
 pub(crate) use keyed::KeyedWrite;
 use partial::{Given, Partial};
 use redo::Trail;
+pub use replace::Replacing;
 pub use rows::distributed::{EditPlan, StagedEdits};
 
 use crate::stage::{MOST_ENCLOSED_BYTES, MOST_LISTED_KEYS, Stager};
@@ -107,6 +109,17 @@ impl Draft {
     pub fn alone(table: &Table) -> Self {
         let mut draft = Self::new(table, None, Isolation::default());
         draft.effect.token.clone_from(&table.token);
+        draft
+    }
+
+    /// One that has read these rows of a version, which it found by its table's name.
+    pub fn having_read(table: &Table, base: View, isolation: Isolation, rows: Vec<Filter>) -> Self {
+        let is_strict = isolation.max(base.definition.isolation) == Isolation::Serializable;
+        let mut draft = Self { base: Some(base), ..Self::new(table, None, isolation) };
+        if is_strict {
+            *draft.conditions.reads.lock() = rows;
+        }
+        draft.depend_on_names(Some(table.name().to_owned()));
         draft
     }
 

@@ -88,9 +88,6 @@ impl Draft {
 
 /// Fails if a table that was only read has become serializable since. No committer hears of such a read.
 pub(super) async fn check_only_read(drafts: &[Draft]) -> Result<()> {
-    if !drafts.iter().any(Draft::has_written) {
-        return Ok(());
-    }
     let only_read = drafts.iter().filter(|it| !it.has_written() && it.has_unchecked_reads());
     try_join_all(Vec::from_iter(only_read.map(require_unserializable))).await.map(drop)
 }

@@ -44,6 +44,11 @@ impl Draft {
         self.fixed().is_some()
     }
 
+    /// The time of the version that it has read.
+    pub fn time_read(&self) -> Option<Time> {
+        self.base.as_ref().map(|base| base.mark.time)
+    }
+
     pub fn table_id(&self) -> TableId {
         self.table.id
     }
@@ -145,16 +150,21 @@ pub async fn read_together(
 }
 
 /// Fails if one table lacks a commit from before one that was read in another, and either was shown.
-pub async fn check_one_snapshot(cut: &SharedCut, drafts: Vec<&Draft>) -> Result<()> {
-    let read =
-        Vec::from_iter(drafts.into_iter().filter_map(|it| Some((it, it.base.as_ref()?.mark))));
+/// So it does if one lacks a commit from before the newest of the `views` that were read.
+pub async fn check_one_snapshot(
+    cut: &SharedCut,
+    drafts: &[&Draft],
+    views: Option<Time>,
+) -> Result<()> {
+    let read = Vec::from_iter(drafts.iter().filter_map(|it| Some((*it, it.base.as_ref()?.mark))));
     let shown = cut.shown();
     let mut doubtful = Vec::new();
     for &(draft, mark) in &read {
         let apart = read.iter().filter(|(other, _)| !draft.together.contains(&other.table.id));
         let is_shown = |draft: &Draft| shown.contains(&draft.table.id);
         let apart = apart.filter(|(other, _)| is_shown(draft) || is_shown(other));
-        let latest = apart.map(|(_, other)| other.time).max().filter(|time| *time > mark.time);
+        let latest =
+            apart.map(|(_, other)| other.time).chain(views).max().filter(|time| *time > mark.time);
         doubtful.extend(latest.map(|latest| (&draft.table, mark, latest)));
     }
     let Some(cut) = cut.fixed().filter(|_| !doubtful.is_empty()) else { return Ok(()) };

@@ -19,8 +19,8 @@ use super::{Revised, Trail};
 use crate::draft::rows::{Editor, duplicate_key};
 use crate::draft::{CHUNK_BYTES, Draft};
 use crate::{
-    Alone, Error, Extent, Isolation, NotRedone, Operation, Reason, Result, Run, Searched,
-    Statement, TableView, Target, Version, invalid,
+    Alone, Error, Extent, Isolation, NotRedone, Operation, Reason, Result, Run, Statement,
+    TableView, Target, Version, invalid,
 };
 
 /// The claims of so many rows are too long for a segment.
@@ -243,10 +243,10 @@ impl Revised {
     async fn redo(&mut self, statement: &dyn Statement) -> Result<Option<u64>> {
         let reach = reach_of(statement.extent(), &self.base);
         let mut backlog = self.backlog(&|change| reach.minds(change)).await?;
-        // Only a look that follows the table's shows that its new rows went with these sources.
-        if !backlog.commits.is_empty()
-            && Searched::first_outdated(&statement.extent().sources).await?.is_some()
-        {
+        // Only a look that follows the table's shows that its new version went with these sources.
+        // That holds for a commit which changed no row too, since it may have looked for one.
+        let (Extent { sources, views, .. }, lake) = (statement.extent(), self.base.table().lake());
+        if backlog.version > self.seen && lake.first_outdated(sources, views).await?.is_some() {
             return Ok(None);
         }
         let removed =

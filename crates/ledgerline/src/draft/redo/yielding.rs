@@ -136,7 +136,7 @@ async fn places_of(drafts: &[Draft], refusal: &Error) -> Result<Vec<Option<View>
         return Ok(drafts.iter().map(base_of).collect());
     };
     drafts.iter().for_each(|it| shared.note_shown(it.table.id));
-    together::check_one_snapshot(shared, drafts.iter().collect()).await?;
+    together::check_one_snapshot(shared, &Vec::from_iter(drafts), None).await?;
     if drafts.iter().all(|it| it.has_read() || !it.has_written()) {
         return Ok(drafts.iter().map(base_of).collect());
     }

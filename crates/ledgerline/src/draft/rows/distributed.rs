@@ -333,12 +333,25 @@ impl Destination {
     /// Creates a [reserved](crate::Lake::reserve_table) table, with these appends as its version 1.
     /// One request saves both, or neither.
     pub async fn create(&self, shares: Vec<StagedEdits>) -> Result<Commit> {
+        self.create_from(Vec::new(), shares).await
+    }
+
+    /// The same, but a replace is also refused if what it read of a serializable source has changed.
+    /// Sources are as in [`Self::commit_edits_from`].
+    pub async fn create_from(
+        &self,
+        mut sources: Vec<Source>,
+        shares: Vec<StagedEdits>,
+    ) -> Result<Commit> {
+        let own = sources.extract_if(.., |(view, ..)| view.table().id == self.table().id);
+        let to = own.fold(self.clone(), |to, (view, ..)| to.having_read(view.version()));
+        let others = Draft::alone(self.table()).read_sources(sources).await?;
         let (files, mut tally) = self.gather(shares).await?;
         if tally.named > 0 {
             return Err(invalid("a new table has no rows to take away"));
         }
         tally.gained(&Shape::new(self.definition().clone()))?;
-        self.create_with(files).await
+        to.create_with(files, others).await
     }
 
     async fn gather(&self, shares: Vec<StagedEdits>) -> Result<(Vec<DataFile>, Tally)> {
