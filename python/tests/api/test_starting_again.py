@@ -529,11 +529,23 @@ def test_an_insert_that_is_made_again_keeps_its_source(shop, overtaken):
     shop.sql("CREATE TABLE t (id INT PRIMARY KEY)")
 
     def rival():
+        shop.sql("INSERT INTO orders VALUES (5)")
+        shop.table("t").delete(keys={"id": [1]})
+
+    overtaken("INSERT INTO t SELECT id FROM orders WHERE id < 5", rival)
+    assert ids(shop.table("t").scan()) == [1]
+
+
+def test_an_insert_does_not_bring_back_a_key_that_its_source_has_lost_too(shop, overtaken):
+    shop.sql("CREATE TABLE t (id INT PRIMARY KEY)")
+
+    def rival():
         shop.sql("DELETE FROM orders")
         shop.table("t").delete(keys={"id": [1]})
 
-    overtaken("INSERT INTO t SELECT id FROM orders", rival)
-    assert ids(shop.table("t").scan()) == [1]
+    with pytest.raises(ll.ConflictError, match="VERSION AS OF"):
+        overtaken("INSERT INTO t SELECT id FROM orders", rival)
+    assert ids(shop.table("t").scan()) == []
 
 
 def test_a_serializable_table_lets_no_statement_come_first(shop, overtaken):
