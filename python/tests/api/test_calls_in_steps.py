@@ -143,3 +143,15 @@ def test_a_repeat_gets_its_first_commit_though_one_of_its_tables_was_dropped(lak
     assert (batch(1).version, batch(1).replayed) == (first.version, True)
     with pytest.raises(ll.NotFoundError):
         batch(2)
+
+
+def test_a_name_that_subscribes_again_gets_what_came_before_a_drop(lake):
+    table = lake.create_table("t", IDS)
+    table.subscribe(name="job")
+    table.append({"id": [1]})
+    lake.drop_table("t")
+    subscription = table.subscribe(name="job")
+    assert ids(subscription.poll(30)) == [1]
+    with pytest.raises(ll.NotFoundError):
+        subscription.poll(30)
+    table.unsubscribe("job")

@@ -98,7 +98,13 @@ impl Table {
     }
 
     async fn subscriber(&self, name: &str) -> Result<Option<Subscriber>> {
-        Ok(self.head().await?.state.table.subscribers.get(name).copied())
+        let logs = self.lake.logs();
+        let head = logs.settled(&logs.log(self.id)).await?;
+        // A dropped table still owes a name the commits before the drop, but takes no new name.
+        match head.state.table.subscribers.get(name) {
+            Some(record) => Ok(Some(*record)),
+            None => self.unless_dropped(head).map(|_| None),
+        }
     }
 
     /// The place of the subscriber that had this record. None if it has been unsubscribed.

@@ -188,7 +188,10 @@ async fn an_append_to_a_table_that_was_purged_long_ago_is_known_not_to_be_saved(
     table.configure(short, None, None, Default::default()).await.unwrap();
     operator.drop_table("t").await.unwrap();
     tokio::time::sleep(Duration::from_hours(48)).await;
-    assert_eq!(operator.vacuum(VacuumOptions::default()).await.unwrap().tables_purged, 1);
+    assert_eq!(
+        operator.vacuum(VacuumOptions::default(), |_, _| {}).await.unwrap().tables_purged,
+        1
+    );
     let append = table.append(rows(&[(2, 2)])).await;
     assert!(matches!(append, Err(Error::NotFound(_))), "{append:?}");
 }

@@ -148,7 +148,7 @@ final class CommitOperator extends AbstractStreamOperator<Void>
   private long lastSaved(Progress found) {
     try (Lake lake = target.open()) {
       Table table = target.destination().table(lake);
-      return table.writerState(found.writer()).sequence().orElse(Progress.NONE);
+      return table.writerState(found.writer()).reached().orElse(Progress.NONE);
     }
   }
 

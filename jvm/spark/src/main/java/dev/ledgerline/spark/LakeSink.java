@@ -95,7 +95,7 @@ final class LakeSink implements StreamingWrite, Inputs.Owner {
   }
 
   private void requireNext(long batch, WriterState state) {
-    long saved = state.sequence().orElse(sequence(batch));
+    long saved = state.reached().orElse(sequence(batch));
     if (saved != sequence(batch) && (batch == 0 || saved != sequence(batch - 1))) {
       throw new InvalidInputException(
           ("\"%s\" has this query's batch %d, which batch %d of this checkpoint does not follow. "
@@ -103,7 +103,8 @@ final class LakeSink implements StreamingWrite, Inputs.Owner {
                   + "give the option replayAs a new value")
               .formatted(table, saved >> HASH_BITS, batch));
     } else if (saved == sequence(batch)
-        && state.version().stream().anyMatch(table.open()::isUndone)) {
+        && (state.undone().isPresent()
+            || state.version().stream().anyMatch(table.open()::isUndone))) {
       throw new InvalidInputException(
           ("a restore of \"%s\" has undone this query's batch %d. To write its rows again, "
                   + "give the option replayAs a new value")
