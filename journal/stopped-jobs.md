@@ -41,6 +41,8 @@ An append that races a restore outlives it. If batch 3 is undone and batch 4 out
 
 The restore now goes through the loop that statements use. It reads everything, so each append refuses it, and a pass kills the rows of the stopped jobs' appends by their ids. The last pass takes the table's lock. A pass reads the table's files again only after a compaction or a resolve. Other appends still outlive it.
 
+One more race was found by the catalog's existing tests. A restore that undoes an earlier one stops nobody, so it let appends pass. If a stopped writer saved its batch again meanwhile, the table had it twice. A restore that finds any job stopped now sees every append too, and gives up if a stop has ended.
+
 ## Older releases
 
 Only a table in which a restore has stopped a job takes up the writer feature `stopped-jobs`. Release 0.4.0 then reads it and refuses to write. The refusal of a stopped job is stored as `unsupported`, which every release can decode.
@@ -48,11 +50,20 @@ The feature is recorded just before the restore is sent, so a restore that then 
 
 ## What it costs
 
-COSTS
+400 threads each appended a batch a second under a name of its own, to a store of three local nodes. A restore by the command took 2.7 s, was raced by 681 commits, and stopped all 400. One `resume` took 0.45 s, and after the writers had sent their batches again the table had each row once.
+That was one run of an unoptimised build on an overloaded machine, so it shows only that this is practical. It was not timed against the last release.
+
+| Job, after a restore | Landed before | Lands now |
+|---|---|---|
+| One with no work after the restored version, or a stage whose source was restored | Yes | Yes |
+| A writer that sends its undone batches again, numbered without gaps | It was told so, and saved nothing | Yes |
+| Any other whose work was undone | Yes, without the undone rows | Not until `resume`: 0 of 400 before it, and 400 of 400 after |
+
+A commit to a table with no stopped job makes no more requests than before.
 
 ## What is left
 
-- A stage that writes several tables has its place in one. A restore of another does not stop it, since nothing in that table names the stage.
+- A stage that writes several tables has its place in one. A restore or a replace of another does not stop it, since nothing in that table names the stage. So it is for a writer whose name is on one table of its transaction. The remedy is to note the job in every table that it writes, which is a further change of the format.
 - A pin does not keep the places of its version. Once that history has expired, the stopped jobs must be reset or skipped.
 - A restore that an older release made is found only while it is retained, and only by a repeat of a batch.
 - A racing upsert still refuses a restore, as before, even if its writer would be stopped.

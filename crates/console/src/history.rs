@@ -46,6 +46,7 @@ impl Subject {
         let names = BTreeMap::from_iter(lake.state.catalog.names.iter().map(|(n, id)| (id, n)));
         let commits = digests.iter().rev().map(|commit| {
             let others = commit.tables.iter().filter(|&&other| other != table);
+            let (rows_added, rows_deleted) = commit.rows();
             Entry {
                 version: commit.mark.version,
                 time: commit.mark.time,
@@ -53,8 +54,8 @@ impl Subject {
                 author: author(commit),
                 files_added: commit.files_added,
                 files_removed: commit.files_removed,
-                rows_added: commit.rows_added,
-                rows_deleted: commit.rows_killed,
+                rows_added,
+                rows_deleted,
                 bytes_added: commit.bytes_added,
                 siblings: others.map(|id| names.get(id).map(|&name| name.clone())).collect(),
             }

@@ -63,6 +63,16 @@ impl<'de> Deserialize<'de> for Digest {
 }
 
 impl Digest {
+    /// How many rows came to the table, and how many went, if that is known.
+    pub fn rows(&self) -> (u64, Option<u64>) {
+        match (self.operation, self.restored) {
+            (Operation::Compact, _) => (0, Some(0)),
+            (Operation::Restore(_), Some((added, removed))) => (added, Some(removed)),
+            (Operation::Restore(_), None) => (0, None),
+            _ => (self.rows_added, self.rows_killed),
+        }
+    }
+
     /// Whether it took rows away by removing their files, which marks none of them dead.
     pub fn replaces_files(&self) -> bool {
         let is_restore = matches!(self.operation, Operation::Restore(_));

@@ -64,12 +64,7 @@ impl HistoryEntry {
     fn new(table: TableId, commit: Digest) -> Self {
         let [user, host] = commit.by.as_ref().map(Author::parts).unwrap_or_default();
         let Note { statement, labels } = commit.note.as_deref().cloned().unwrap_or_default();
-        let (rows_added, rows_deleted) = match (commit.operation, commit.restored) {
-            (Operation::Compact, _) => (0, Some(0)),
-            (Operation::Restore(_), Some((added, removed))) => (added, Some(removed)),
-            (Operation::Restore(_), None) => (0, None),
-            _ => (commit.rows_added, commit.rows_killed),
-        };
+        let (rows_added, rows_deleted) = commit.rows();
         Self {
             version: commit.mark.version,
             timestamp: commit.mark.time,

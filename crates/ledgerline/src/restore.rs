@@ -140,7 +140,7 @@ impl Rebase for Restore<'_> {
     fn send(&mut self, lock: Option<u64>) -> BoxFuture<'_, Result<Saved>> {
         Box::pin(async move {
             let mut basis = self.basis.clone();
-            if !self.jobs.is_empty() {
+            if self.minds_jobs() {
                 // A pass must see each append, since it may be a stopped job's.
                 basis.read = Some(Filter::ALL);
             }
@@ -150,7 +150,7 @@ impl Rebase for Restore<'_> {
     }
 
     fn makes_passes_in(&self, _: &str) -> bool {
-        !self.jobs.is_empty()
+        self.minds_jobs()
     }
 
     fn pass(&mut self) -> BoxFuture<'_, Result<u64>> {
@@ -276,19 +276,28 @@ impl<'a> Restore<'a> {
                 let (mine, read) = (Some(&self.change), self.basis.read.as_ref());
                 // It has no sets yet, so none need be fetched.
                 let reason = conflict::check(mine, read, &commit.change);
-                let resumed = commit.change.resumes.map(|_| Reason::Replaced);
-                if let Some(reason) = reason.unwrap_or(Some(Reason::Replaced)).or(resumed) {
+                let stopped = self.jobs.now().stopped.len();
+                let is_undone = self.jobs.undoes(commit);
+                // A job that has gone back may be saving rows again which this would bring back.
+                let went_back = self.jobs.now().stopped.len() < stopped;
+                let went_back = went_back.then_some(Reason::Replaced);
+                if let Some(reason) = reason.unwrap_or(Some(Reason::Replaced)).or(went_back) {
                     let refusal = Refusal::Conflict(commit.mark.version, reason);
                     return Err(explain(table.name(), refusal));
                 }
                 self.first_appended = self.first_appended.min(commit.first_row);
-                if self.jobs.undoes(commit) {
+                if is_undone {
                     self.undone.insert_range(commit.first_row..commit.next_row());
                 }
             }
         }
         self.basis.version = version;
         Ok(has_upkeep)
+    }
+
+    /// Whether it stops a job, or an earlier restore has.
+    fn minds_jobs(&self) -> bool {
+        !(self.jobs.is_empty() && self.jobs.now().stopped.is_empty())
     }
 
     fn restoring(&self) -> Restoring {

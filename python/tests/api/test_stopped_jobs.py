@@ -209,6 +209,16 @@ def test_a_stage_is_stopped_by_a_restore_of_a_table_that_does_not_hold_its_place
         copy(2, ["silver", "audit"])
 
 
+@pytest.mark.xfail(strict=True, reason="the replace is saved, and the writer would go on")
+def test_no_table_that_a_writers_transactions_feed_is_replaced_under_it(lake):
+    named, other = (lake.create_table(name, IDS) for name in ("named", "other"))
+    with lake.transaction() as transaction:
+        send(transaction.table(named), 0)
+        transaction.table(other).append({"id": [0]})
+    with pytest.raises(ll.InvalidInputError):
+        lake.sql("CREATE OR REPLACE TABLE other (id BIGINT)")
+
+
 def test_the_command_lists_and_resumes_them(folder, scans):
     def printed(*arguments):
         run = [command(), "--lake", folder, *arguments]

@@ -12,7 +12,7 @@ import pytest
 import requests
 from conftest import SCHEMA, ids, rows
 from gateway import gateway
-from pyiceberg.exceptions import CommitFailedException, ValidationException
+from pyiceberg.exceptions import BadRequestError, CommitFailedException, ValidationException
 from pyiceberg.schema import Schema
 from pyiceberg.types import LongType, NestedField
 
@@ -560,7 +560,8 @@ def test_a_streams_batches_are_saved_again_once_a_restore_has_undone_them(catalo
 
     assert send_batches(0, 1, 2, 2, 1) == [0, 1, 2]
     native.restore(1)
-    assert send_batches(3) == [0, 3]
+    with pytest.raises(BadRequestError, match="must go on after batch 0"):
+        send_batches(3)
     assert send_batches(0, 1, 1, 2, 3) == [0, 1, 2, 3]
     whole = native.version()
     native.restore(0)
@@ -571,7 +572,7 @@ def test_a_streams_batches_are_saved_again_once_a_restore_has_undone_them(catalo
 
 
 @pytest.mark.parametrize("held", ["/log/", "/data/"], ids=["commit", "copy"])
-def test_a_streams_batch_that_outlived_a_racing_restore_is_not_saved_again(catalog, held):
+def test_a_streams_batch_that_raced_a_restore_is_saved_once_when_it_is_replayed(catalog, held):
     native = catalog.lake.create_table("t", SCHEMA)
     native.append(rows(8, 9))
     deleted = native.delete("id = 9").version
@@ -597,8 +598,10 @@ def test_a_streams_batch_that_outlived_a_racing_restore_is_not_saved_again(catal
         send_batch(1)
         is_let_go.set()
         restore.result()
-    assert ids(native.scan()) == [1, 8]
-    assert [send_batch(n) for n in (1, 0, 1)] == [[1, 8], [0, 1, 8], [0, 1, 8]]
+    assert ids(native.scan()) == [8]
+    with pytest.raises(BadRequestError, match="has undone"):
+        send_batch(1)
+    assert [send_batch(n) for n in (0, 1, 0, 1)] == [[0, 8], *[[0, 1, 8]] * 3]
     catalog.check("t", native.scan())
 
 
@@ -637,15 +640,13 @@ def test_a_batch_is_not_saved_again_past_a_restore_that_brings_it_back(catalog, 
     summary = {"spark.sql.streaming.queryId": "q", "spark.sql.streaming.epochId": "0"}
     before = native.append(rows(8)).version
     catalog.load("t").append(rows(0), summary)
-    targets, segments, lock = [native.version()], set(), threading.Lock()
+    targets, lock = [native.version()], threading.Lock()
     native.restore(before)
 
     def restore_first(method, path, forward):
         if method == "PUT" and "/log/" in path:
             with lock:
-                segments.add(path)
-                # The first only tells the catalog that this batch is a repeat.
-                if targets and len(segments) == 2:
+                if targets:
                     native.restore(targets.pop())
         return forward()
 
@@ -667,8 +668,9 @@ def test_the_batches_before_a_restore_that_came_during_a_replay_are_saved_again(
 
     assert send_batches(0, 1, 2, 0, 1) == [0, 1, 2]
     native.restore(0)
-    assert send_batches(2) == [2]
-    assert send_batches(1, 2) == [1, 2]
+    for later in (2, 1):
+        with pytest.raises(BadRequestError, match="must go on from its beginning"):
+            send_batches(later)
     assert send_batches(0, 1, 2, 0, 1, 2) == [0, 1, 2]
     native.restore(native.version() - 1)
     assert send_batches(0, 1, 2, 0) == [0, 1, 2]

@@ -201,7 +201,10 @@ async fn a_restore_copies_an_imported_file_by_the_names_that_its_columns_had() {
     table.compact(CompactOptions::default()).await.unwrap();
     table.restore(deleted).await.unwrap();
     assert_eq!(latest(&table).await, [(1, 1), (3, 3)]);
-    assert_eq!(table.history(1).await.unwrap()[0].rows_added, 1);
+    let view = table.view(ledgerline::Target::Latest).await.unwrap();
+    let files = view.files(&ledgerline::Filter::ALL).await.unwrap();
+    let copies = files.iter().filter(|live| live.file.stored_ids.is_some());
+    assert_eq!(copies.map(|live| live.file.rows).sum::<u64>(), 1);
     let again = import(&lake, folder.path(), false).await;
     assert!(matches!(again, Err(Error::AlreadyExists(_))), "{again:?}");
     table.verify().await.unwrap();

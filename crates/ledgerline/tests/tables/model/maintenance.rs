@@ -43,7 +43,7 @@ impl Run {
                 assert_eq!(after.live, then.unwrap().live, "the rows have other ids");
                 let back = after.stored - after.live - before.unwrap().stored;
                 assert!(back.is_empty(), "deleted rows are in its files again: {back:?}");
-                if table.history(1).await.unwrap()[0].rows_added > 0 {
+                if table.history(1).await.unwrap()[0].bytes_added > 0 {
                     self.note("a restore copied a file");
                 }
                 self.saved(index, commit, self.versions[index][version].clone());

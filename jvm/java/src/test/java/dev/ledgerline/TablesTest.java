@@ -142,7 +142,8 @@ class TablesTest extends WithLake {
     assertThat(batch.append(pairs(1, 10)).replayed()).isFalse();
     assertThat(batch.append(pairs(1, 10)).replayed()).isTrue();
     assertThat(table.claimWriter("gps"))
-        .isEqualTo(new WriterState(1, OptionalLong.of(7), OptionalLong.of(1)));
+        .isEqualTo(
+            new WriterState(1, OptionalLong.of(7), OptionalLong.of(1), OptionalLong.empty()));
     assertThatThrownBy(() -> table.once(new Token("gps", 0, 8)).append(pairs(2, 20)))
         .isInstanceOf(FencedException.class);
     assertThat(table.history(1).get(0).writer()).contains(new Token("gps", 0, 7));
