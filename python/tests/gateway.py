@@ -17,7 +17,7 @@ def gateway(upstream, hook):
 
     `hook(method, path, forward)` returns each reply as (status, headers, body), or `None` to hang
     up. `forward()` gives the reply of upstream, and `forward(url)` that of another server.
-    `forward.headers` are the request's.
+    `forward.headers` and `forward.body` are the request's.
     """
 
     class Handler(http.server.BaseHTTPRequestHandler):
@@ -36,7 +36,7 @@ def gateway(upstream, hook):
                     reply = link.getresponse()
                     return reply.status, reply.getheaders(), reply.read()
 
-            forward.headers = self.headers
+            forward.headers, forward.body = self.headers, body
             if reply := hook(self.command, urllib.parse.unquote(self.path), forward):
                 self.send(*reply)
             else:

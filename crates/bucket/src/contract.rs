@@ -177,13 +177,19 @@ impl Trial {
     }
 
     async fn listings_are_sorted_and_resume(&self) -> Outcome {
-        let sorted = ["list/a-1", "list/a/1", "list/a/2/x", "list/a0", "list/b"];
+        let mut sorted = ["list/a-1", "list/a/1", "list/a/2/x", "list/a0", "list/b"];
         for key in ["list-not/a", "listing"].iter().chain(sorted.iter().rev()) {
             self.put(key, "abc".into()).await?;
         }
+        let lags = |found: &Outcome<Vec<_>>| found.as_ref().is_ok_and(|it| it.len() < sorted.len());
+        let found = self.patiently(async || self.keys("list/", None).await, lags).await?;
+        // A store that has real folders lists each before `a-1`. That limits only imports.
+        let has_folders =
+            self.objects.bucket().way().is_none() && found.get(2).is_some_and(|it| it == sorted[0]);
+        sorted[..3].rotate_left(has_folders.into());
         self.lists("list/", None, &sorted).await?;
         self.lists("list/", Some("a"), &sorted).await?;
-        self.lists("list/", Some("list/a/15"), &sorted[2..]).await?;
+        self.lists("list/", Some("list/a/15"), &sorted[2 - usize::from(has_folders)..]).await?;
         for (index, after) in sorted.iter().enumerate() {
             self.lists("list/", Some(after), &sorted[index + 1..]).await?;
         }

@@ -193,6 +193,12 @@ pub fn blames_keys(error: &HttpError) -> Option<bool> {
 
 /// Whether the store said that there is no such key.
 pub fn is_missing(error: &object_store::Error) -> bool {
+    // Azure with a hierarchical namespace has answered for a folder of that name.
+    if let object_store::Error::NotFound { source, .. } = error
+        && source.to_string().starts_with("Not a file")
+    {
+        return true;
+    }
     bad_reply(error).is_some_and(|reply| {
         matches!(reply.asked, Asked::Get | Asked::Delete)
             && reply.status == StatusCode::NOT_FOUND
