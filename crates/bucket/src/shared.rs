@@ -38,7 +38,9 @@ impl Objects {
 
     /// The file of which a key is a reader's copy.
     pub fn shown_file(key: &str) -> Option<FileId> {
-        key.rsplit_once(Self::SHOWN)?.1.split_once('-')?.0.parse().ok()
+        // A writer may put other names there, and only these are listed in the order of their ids.
+        let id = key.split_once(Self::SHOWN)?.1.split_once('-')?.0;
+        id.parse().ok().filter(|it| format!("{it:020}") == id)
     }
 
     /// The bytes of some files that [`by_request`] has put together, each with any key that held it.

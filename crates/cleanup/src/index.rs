@@ -23,7 +23,8 @@ impl Sweep<'_> {
         definition: &Definition,
     ) -> Result<()> {
         let listing = Listing::all(table.into(), "index/");
-        if definition.key.is_empty() {
+        // Only a new definition can have taken a key away.
+        if definition.key.is_empty() && definition.revision == 0 {
             return Ok(());
         } else if head.state.table.dropped || !definition.has_key_index() {
             return self.delete_listed(Kind::Metadata, listing, |_, _| true).await;

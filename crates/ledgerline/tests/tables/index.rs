@@ -258,6 +258,22 @@ async fn an_erased_key_leaves_the_index_with_no_maintainer() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_index_goes_once_a_replace_has_taken_the_key_away() {
+    let world = World::new(3);
+    let table = scattered(&world).await;
+    let view = table.view(Target::Latest).await.unwrap();
+    let (old, key) = (view.definition().as_ref().clone(), Vec::new());
+    let next = ledgerline_format::Definition { revision: old.revision + 1, key, ..old };
+    table.commit_replacement(view.version(), next.into(), Default::default()).await.unwrap();
+    assert!(!index_objects(&world, &table).await.is_empty());
+    for _ in 0..2 {
+        sleep(DAY).await;
+        world.lake().vacuum(VacuumOptions::default(), |_, _| ()).await.unwrap();
+    }
+    assert_eq!(index_objects(&world, &table).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_damaged_index_fails_verification_alone_and_a_maintainer_rebuilds_it() {
     let world = World::new(4);
     let table = scattered(&world).await;
