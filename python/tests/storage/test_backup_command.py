@@ -110,3 +110,15 @@ def test_a_follower_that_is_killed_again_and_again_tears_no_transaction(cluster,
     assert follower.returncode == 0
     copy.backup("s3://corvid/restored")
     assert copied(ll.open("s3://corvid/restored")) == copied(copy)
+
+
+@pytest.mark.parametrize("mode", [["--once"], ["--listen", "127.0.0.1:0"]], ids=["once", "server"])
+def test_a_maintainer_takes_a_backup_over_only_if_told_to(lake, table, tmp_path, mode):
+    for n in range(20):
+        table.append(rows(n))
+    lake.backup(tmp_path / "copy")
+    maintain = [command(), "--lake", str(tmp_path / "copy"), "maintain"]
+    refused = subprocess.run([*maintain, *mode], capture_output=True, text=True, timeout=60)
+    assert refused.returncode != 0 and "--take-over" in refused.stderr
+    lake.backup(tmp_path / "copy")
+    subprocess.run([*maintain, "--once", "--take-over"], check=True, capture_output=True)

@@ -9,8 +9,8 @@ use axum::http::StatusCode;
 use axum::middleware::map_request;
 use axum::routing::get;
 use indicatif::HumanBytes;
-use ledgerline::Lake;
 use ledgerline::health::{Cause, Problem};
+use ledgerline::{Error, Lake};
 use ledgerline_maintain::{KeyRoom, MaintainReport, Maintainer};
 use ledgerline_serve::{
     Access, Listen, encode_metric, health, health_by, metrics, register_problems, terminated,
@@ -32,6 +32,9 @@ pub struct Maintain {
     /// Do every chore of every table once, and stop.
     #[arg(long, conflicts_with = "listen")]
     pub once: bool,
+    /// Also maintain a backup, which makes that a lake of its own.
+    #[arg(long)]
+    take_over: bool,
     /// How much memory it may fill with the keys of streams' tables [default: a quarter of all].
     #[arg(long, value_name = "SIZE", value_parser = ledgerline::parse_size)]
     key_memory: Option<u64>,
@@ -58,10 +61,11 @@ impl Maintain {
         };
         let maintainer = Maintainer::new(lake).with_room(room);
         let report = match self.once {
-            true => maintainer.once(Progress::new("maintaining").callback()).await?,
-            false => {
-                serve(lake, &maintainer, &self.listen, Access::new(self.token.as_deref())?).await?
+            true => {
+                self.spare_backup(lake).await?;
+                maintainer.once(Progress::new("maintaining").callback()).await?
             }
+            false => serve(lake, &maintainer, &self).await?,
         };
         let MaintainReport { tables, checkpoints, compaction, vacuum, .. } = report;
         let text = format!(
@@ -73,15 +77,26 @@ impl Maintain {
         );
         context.print(report, text)
     }
+
+    /// The first chore would end a backup for good.
+    async fn spare_backup(&self, lake: &Lake) -> ledgerline::Result<()> {
+        let objects = lake.logs().objects();
+        match objects.last_round().await {
+            _ if self.take_over => Ok(()),
+            Err(error @ Error::Unavailable(_)) => Err(error),
+            _ if objects.is_backup() => Err(Error::InvalidInput(
+                "this lake is a backup, which needs no maintainer and would take no more rounds \
+                 after one: pass --take-over to make it a lake of its own"
+                    .to_owned(),
+            )),
+            _ => Ok(()),
+        }
+    }
 }
 
-async fn serve(
-    lake: &Lake,
-    maintainer: &Maintainer,
-    listen: &Listen,
-    access: Access,
-) -> Result<MaintainReport> {
-    let (stop, server) = (terminated(), listen.bind_for(access).await?);
+async fn serve(lake: &Lake, maintainer: &Maintainer, args: &Maintain) -> Result<MaintainReport> {
+    let access = Access::new(args.token.as_deref())?;
+    let (mut stop, server) = (Box::pin(terminated()), args.listen.bind_for(access).await?);
     let mut registry = Registry::with_prefix("ledgerline_maintain");
     registry.register_collector(Box::new(Counters(maintainer.clone())));
     let watched = maintainer.clone();
@@ -104,7 +119,25 @@ async fn serve(
         .route("/metrics", metrics(registry).layer(map_request(guard)))
         .route("/health", get(check));
     let mut ended = Ok(MaintainReport::default());
-    server.run(routes, async { ended = maintainer.run(stop).await }).await?;
+    let is_ready = async {
+        loop {
+            match args.spare_backup(lake).await {
+                Err(error @ Error::Unavailable(_)) => {
+                    tracing::warn!(%error, "cannot read the lake")
+                }
+                verdict => return verdict,
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    };
+    let work = async {
+        tokio::select! {
+            () = &mut stop => return Ok(MaintainReport::default()),
+            verdict = is_ready => verdict?,
+        }
+        maintainer.run(stop).await
+    };
+    server.run(routes, async { ended = work.await }).await?;
     Ok(ended?)
 }
 
