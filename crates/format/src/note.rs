@@ -10,7 +10,9 @@ const MOST_LABELS: usize = 32;
 const MOST_LABEL_BYTES: usize = 2048;
 /// A longer statement is cut off.
 pub const LONGEST_STATEMENT: usize = 1024;
-const LONGEST_NAME: usize = 64;
+/// As long as a grant takes.
+const LONGEST_USER: usize = 255;
+const LONGEST_HOST: usize = 64;
 const CUT_OFF: &str = "...";
 
 /// The statements that made a commit, and its caller's labels.
@@ -65,7 +67,7 @@ pub struct Author(std::sync::Arc<str>);
 impl Author {
     /// Long names are cut off. None if both are empty.
     pub fn new(user: &str, host: &str) -> Option<Self> {
-        let (user, host) = (cut(user, LONGEST_NAME), cut(host, LONGEST_NAME).replace('@', "_"));
+        let (user, host) = (cut(user, LONGEST_USER), cut(host, LONGEST_HOST).replace('@', "_"));
         (user.len() + host.len() > 0).then(|| Self(format!("{user}@{host}").into()))
     }
 
