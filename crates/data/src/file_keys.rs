@@ -7,7 +7,7 @@ use futures::stream::{self, TryStreamExt};
 use ledgerline_bucket::Objects;
 use ledgerline_format::{DataFile, Definition, KeySet, LiveFile, Result, TableId};
 
-use crate::{Reader, Shape, Source, Task, invalid, key_hashes};
+use crate::{Reader, Shape, Source, Task, budget, invalid, key_hashes};
 
 /// What a write of all the rows of each file would claim. No file may have been imported.
 pub fn file_keys(
@@ -17,6 +17,7 @@ pub fn file_keys(
     files: Vec<DataFile>,
 ) -> BoxFuture<'static, Result<Vec<KeySet>>> {
     Box::pin(Task::spawn(async move {
+        budget::check_keys(&files)?;
         let (shape, mut claims) = (Shape::new(definition), vec![Vec::new(); files.len()]);
         let sources = files.into_iter().zip(0..).map(move |(file, id)| {
             let key = file.location.key(table).ok_or_else(|| invalid("a file was imported"))?;

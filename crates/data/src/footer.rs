@@ -27,6 +27,7 @@ use parquet::file::page_index::offset_index::OffsetIndexMetaData;
 use parquet::file::reader::{ChunkReader, Length};
 
 use self::cached::Cached;
+use crate::budget::{self, Turn, Weight};
 use crate::conform::{Conform, Origin};
 use crate::extension::json_as_text;
 use crate::int96::{Fit, int96_as_microseconds, rounded_leaves};
@@ -216,6 +217,7 @@ impl Footer {
         let ending = tail.last_chunk().and_then(|ending| FooterTail::try_new(ending).ok());
         let footer_bytes = ending.ok_or_else(damaged)?.metadata_length() + FOOTER_SIZE;
         if footer_bytes > tail.len() {
+            budget::check(&source.key, footer_bytes as u64, budget::most_kept())?;
             let start = length.checked_sub(footer_bytes as u64).ok_or_else(damaged)?;
             tail = get(&source, guard.as_ref(), start..length, length).await?;
         }
@@ -403,6 +405,20 @@ impl Footer {
         Ok(None)
     }
 
+    /// What decoding these chunks of a row group takes. Fails if a server may not spend that.
+    pub fn weigh(&self, group: usize, chunks: &[Chunk], fetched: &Fetched) -> Result<Weight> {
+        let (file, group) = (Arc::new(fetched.clone()), self.metadata.metadata().row_group(group));
+        budget::weigh(
+            &self.source.key,
+            (&file, group),
+            chunks.iter().map(|it| (it.leaf, it.range.clone())),
+        )
+    }
+
+    async fn turn(&self, group: usize, chunks: &[Chunk], fetched: &Fetched) -> Result<Turn> {
+        self.weigh(group, chunks, fetched)?.turn().await
+    }
+
     /// Fetches some leaf columns of a row group, and has `see` decode them.
     async fn look_at<T: Send + 'static>(
         &self,
@@ -412,7 +428,8 @@ impl Footer {
     ) -> Result<T> {
         let mut chunks = self.chunks_where(group, |_| true)?;
         chunks.retain(|chunk| leaves.contains(&chunk.leaf));
-        let fetched = Arc::new(self.fetch(&chunks).await?);
+        let fetched = self.fetch(&chunks).await?;
+        let (_turn, fetched) = (self.turn(group, &chunks, &fetched).await?, Arc::new(fetched));
         let (key, metadata) = (self.source.key.clone(), self.metadata.metadata().clone());
         let see = move || see(&fetched, metadata.row_group(group));
         compute(chunks.iter().map(Chunk::bytes).sum(), move || decode(&key, see)).await
@@ -427,6 +444,7 @@ impl Footer {
         for (group, rows) in Vec::from_iter(self.group_rows().enumerate()) {
             let chunks = self.chunks(group, &[root])?;
             let (fetched, footer, test) = (self.fetch(&chunks).await?, self.clone(), test.clone());
+            let _turn = self.turn(group, &chunks, &fetched).await?;
             let passes = compute(decoded_bytes(&chunks), move || {
                 let mut passes = true;
                 let see = |batch: &RecordBatch| passes &= batch.columns().iter().all(&test);
@@ -448,13 +466,14 @@ impl Footer {
         rows: u64,
         mut see: impl FnMut(&RecordBatch),
     ) -> Result<()> {
+        let weight = self.weigh(group, &self.chunks(group, &roots)?, &fetched)?;
         let decoded = decode(&self.source.key, || {
             let columns = ProjectionMask::roots(self.metadata.parquet_schema(), roots);
             let row_group = self.metadata.metadata().row_group(group);
             let batch_rows = rows_at_once(&Arc::new(fetched.clone()), row_group, &columns)?;
             let builder =
                 ParquetRecordBatchReaderBuilder::new_with_metadata(fetched, self.metadata.clone())
-                    .with_batch_size(batch_rows.min(CHECKED_ROWS));
+                    .with_batch_size(weight.rows_at_once(batch_rows.min(CHECKED_ROWS)));
             let batches = builder.with_row_groups(vec![group]).with_projection(columns).build()?;
             let counts = batches.map(|batch| Ok(batch.inspect(&mut see)?.num_rows() as u64));
             counts.sum::<Result<u64, ParquetError>>()

@@ -9,6 +9,7 @@
 
 pub mod adopted;
 mod assign;
+pub mod budget;
 pub mod cache;
 mod calendar;
 mod checksums;
@@ -71,7 +72,7 @@ pub use ids::{gather_ids, row_ids};
 pub use keys::{
     KeyCollector, KeyHasher, Keys, MOST_RANGES, Superseded, cover, key_hashes, key_text,
 };
-pub use local::read_local;
+pub use local::{decode_footer, read_local};
 pub use merge::{merge, misfit};
 pub use order::RowOrder;
 pub use pandas::RangeIndex;

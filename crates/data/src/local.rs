@@ -13,7 +13,7 @@ use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReader
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{FooterTail, ParquetMetaData};
-use parquet::file::reader::{ChunkReader, Length};
+use parquet::file::reader::ChunkReader;
 
 use crate::calendar;
 use crate::footer::{WRONG_ROWS, arrow_metadata};
@@ -33,7 +33,7 @@ pub fn read_local(
         error => ArrowError::ExternalError(error.into()),
     };
     let open = || {
-        let metadata = arrow_metadata(footer(&file)?)?;
+        let metadata = arrow_metadata(decode_footer(&file)?)?;
         check_calendar(&metadata, &file)?;
         let metadata = with_nanoseconds_kept(metadata, &file, table)?;
         let rows = metadata.metadata().file_metadata().num_rows();
@@ -60,7 +60,8 @@ pub fn read_local(
     Ok(RecordBatchIterator::new(from_fn(move || next().transpose()), schema))
 }
 
-fn footer(file: &File) -> Result<ParquetMetaData, ParquetError> {
+/// That of a whole Parquet file.
+pub fn decode_footer(file: &impl ChunkReader) -> Result<ParquetMetaData, ParquetError> {
     let cut_short = || ParquetError::EOF("it does not end as a Parquet file does".to_owned());
     let end = file.len().checked_sub(FOOTER_SIZE as u64).ok_or_else(cut_short)?;
     let length = FooterTail::try_from(&file.get_bytes(end, FOOTER_SIZE)?[..])?.metadata_length();

@@ -12,10 +12,10 @@ const DEEPEST: usize = 2 * DEEPEST_NESTING + 16;
 
 const SCHEMA_FIELD: i64 = 2;
 const CHILDREN_FIELD: i64 = 5;
-const I32: u8 = 5;
+pub const I32: u8 = 5;
 const BINARY: u8 = 8;
 const LIST: u8 = 9;
-const STRUCT: u8 = 12;
+pub const STRUCT: u8 = 12;
 
 pub fn decode_metadata(thrift: &[u8]) -> Result<ParquetMetaData> {
     let problem = match Thrift(thrift).schema_depth() {
@@ -40,7 +40,7 @@ fn decode_whole(thrift: &[u8]) -> Result<ParquetMetaData> {
 }
 
 /// What is still to be read. Each method gives none if that is malformed.
-struct Thrift<'a>(&'a [u8]);
+pub struct Thrift<'a>(pub &'a [u8]);
 
 impl Thrift<'_> {
     fn schema_depth(&mut self) -> Option<usize> {
@@ -84,7 +84,7 @@ impl Thrift<'_> {
     }
 
     /// The kind of a struct's next field, which is 0 at its end. Moves `id` on to that field's.
-    fn field(&mut self, id: &mut i64) -> Option<u8> {
+    pub fn field(&mut self, id: &mut i64) -> Option<u8> {
         let byte = self.byte()?;
         *id = match (byte >> 4, byte & 15) {
             (_, 0) => return Some(0),
@@ -100,7 +100,7 @@ impl Thrift<'_> {
         Some((if byte >> 4 == 15 { self.unsigned()? } else { (byte >> 4).into() }, byte & 15))
     }
 
-    fn skip(&mut self, kind: u8, depth: usize) -> Option<()> {
+    pub fn skip(&mut self, kind: u8, depth: usize) -> Option<()> {
         let bytes = match kind {
             _ if depth > DEEPEST => return None,
             1 | 2 => 0,
@@ -128,7 +128,7 @@ impl Thrift<'_> {
         self.0.split_off_first().copied()
     }
 
-    fn unsigned(&mut self) -> Option<u64> {
+    pub fn unsigned(&mut self) -> Option<u64> {
         let mut number = 0;
         for shift in (0..64).step_by(7) {
             let byte = self.byte()?;
@@ -140,7 +140,7 @@ impl Thrift<'_> {
         None
     }
 
-    fn signed(&mut self) -> Option<i64> {
+    pub fn signed(&mut self) -> Option<i64> {
         self.unsigned().map(|it| (it >> 1).cast_signed() ^ -(it & 1).cast_signed())
     }
 }

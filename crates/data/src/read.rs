@@ -15,7 +15,7 @@ use arrow::compute::filter_record_batch;
 use arrow::datatypes::SchemaRef;
 use futures::future;
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use ledgerline_format::{
     Bounds, Error, Field, FileId, Filter, IdSet, LiveFile, Result, RowId, RowIds, by_request,
 };
@@ -28,6 +28,7 @@ use parquet::arrow::arrow_reader::{
 use self::ahead::fetch_ahead;
 pub use self::search::Search;
 use self::sieve::{HasId, HasKey, Sieve};
+use crate::budget::{self, Turn};
 use crate::conform::{Conform, Origin};
 use crate::footer::{Chunk, Fetched, Footer, Source, WRONG_ROWS, decoded_bytes};
 use crate::ids::members;
@@ -354,6 +355,21 @@ struct Material {
 
 type Unfinished = (Group, ParquetRecordBatchReader);
 
+/// A row group's first batches, and then the rest as they are asked for.
+fn bursts(
+    (first, rest): (Vec<RecordBatch>, Option<Unfinished>),
+    effort: u64,
+    turn: Turn,
+) -> Batches {
+    let rest = stream::try_unfold((rest, turn), move |(rest, turn)| async move {
+        let Some((group, decoder)) = rest else { return Ok(None) };
+        let (batches, rest) = compute(effort, move || group.burst(decoder)).await?;
+        Ok::<_, Error>(Some((batches, (rest, turn))))
+    });
+    let bursts = stream::iter([Ok(first)]).chain(rest);
+    bursts.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten().boxed()
+}
+
 impl Group {
     /// A fetch takes longer than decoding does, so one of up to `most_bytes` goes well before its turn.
     /// None if it turns out to have no row that is wanted.
@@ -384,22 +400,38 @@ impl Group {
         let id = *id;
         let fetched = match fetched {
             Some(fetched) => fetched,
-            None => footer.fetch(&chunks).await?,
+            None => {
+                budget::check(&footer.source.key, footer.bytes_to_fetch(&chunks), budget::most())?;
+                footer.fetch(&chunks).await?
+            }
         };
         let effort = self.effort(&chunks);
         let most_rows = if self.open.reader.is_paced { PACED_ROWS } else { BATCH_ROWS };
         let begin = move || {
             self.open.footer.check_and_keep(self.index, &chunks, &fetched)?;
-            let decoder = self.decoder(&self.open.roots, fetched, metadata, most_rows)?;
-            self.burst(decoder)
+            let weight = self.open.footer.weigh(self.index, &chunks, &fetched)?;
+            let first = move || {
+                let most_rows = weight.rows_at_once(most_rows);
+                let decoder = self.decoder(&self.open.roots, fetched, metadata, most_rows)?;
+                self.burst(decoder)
+            };
+            Ok(if weight.is_heavy() {
+                Either::Left((weight, first))
+            } else {
+                Either::Right(first()?)
+            })
         };
-        let (first, rest) = compute(effort, begin).await?;
-        let rest = stream::try_unfold(rest, move |rest| async move {
-            let Some((group, decoder)) = rest else { return Ok(None) };
-            compute(effort, move || group.burst(decoder)).await.map(Some)
-        });
-        let bursts = stream::iter([Ok(first)]).chain(rest);
-        let batches = bursts.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten();
+        let batches = match compute(effort, begin).await? {
+            Either::Right(first) => bursts(first, effort, None),
+            // It is decoded only once all before it have been taken.
+            Either::Left((weight, first)) => {
+                let begin = async move {
+                    let turn = weight.turn().await?;
+                    Ok::<_, Error>(bursts(compute(u64::MAX, first).await?, u64::MAX, turn))
+                };
+                stream::once(begin).try_flatten().boxed()
+            }
+        };
         Ok(batches.map_ok(move |batch| (id, batch)).boxed())
     }
 

@@ -66,7 +66,7 @@ pub fn rows_at_once(
     Ok(within(USUAL_BYTES, usual).min(within(MOST_BYTES, most)).max(1) as usize)
 }
 
-fn fixed_bytes(column: &ColumnChunkMetaData) -> u64 {
+pub fn fixed_bytes(column: &ColumnChunkMetaData) -> u64 {
     match column.column_type() {
         Type::BOOLEAN => 1,
         Type::INT32 | Type::FLOAT | Type::BYTE_ARRAY => 4,
@@ -91,17 +91,22 @@ fn longest_repeated(
         (SerializedPageReader::new(file.clone(), column, 0, None).ok()?, 0);
     while let Ok(Some(page)) = pages.get_next_page() {
         if let Page::DictionaryPage { buf, .. } = &page {
-            let mut rest = &buf[..];
-            while let Some((length, after)) = rest.split_first_chunk() {
-                let (value, after) = after.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-                (longest, rest) = (longest.max(value.len()), after);
-            }
+            longest = longest.max(longest_in_dictionary(buf)? as usize);
         } else if page.encoding() == Encoding::DELTA_BYTE_ARRAY {
             longest = longest.max(page.buffer().len());
         }
         if !shares_prefixes {
             break;
         }
+    }
+    Some(longest as u64)
+}
+
+pub fn longest_in_dictionary(mut rest: &[u8]) -> Option<u64> {
+    let mut longest = 0;
+    while let Some((length, after)) = rest.split_first_chunk() {
+        let (value, after) = after.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        (longest, rest) = (longest.max(value.len()), after);
     }
     Some(longest as u64)
 }

@@ -18,7 +18,7 @@ use parquet::basic::{Compression, ZstdLevel};
 use crate::encode::{self, Encoder, Group};
 use crate::partition::Share;
 use crate::work::{Task, compute, parallelism};
-use crate::{RowOrder, Shape, checksums, invalid, partition, stats};
+use crate::{RowOrder, Shape, budget, checksums, invalid, partition, stats};
 
 const SLICE_ROWS: usize = 64 << 10;
 const SLICE_BYTES: u64 = 8 << 20;
@@ -237,10 +237,12 @@ impl Writer {
                 self.pile_up(partition::split(&shape, slice)?).await?;
                 continue;
             }
-            let split = compute(weight(&slice), move || partition::split(&shape, slice));
+            let bytes = weight(&slice);
+            let split = compute(bytes, move || partition::split(&shape, slice));
             self.splitting.push_back(Task::spawn(split));
             let arrays = (self.rows.piles.len() * batch.num_columns()).max(1);
-            while self.splitting.len() > (self.threads / 2).min(SPLITTING_ARRAYS / arrays)
+            let beside = self.at_once(bytes, (self.threads / 2).min(SPLITTING_ARRAYS / arrays));
+            while self.splitting.len() > beside
                 || self.splitting.front().is_some_and(Task::is_finished)
             {
                 self.collect_shares().await?;
@@ -275,6 +277,11 @@ impl Writer {
         Ok(self.files)
     }
 
+    /// How many tasks may be under way when it takes more rows. A server leaves none with very long rows.
+    fn at_once(&self, bytes: u64, usual: usize) -> usize {
+        if bytes > 3 * GROUP_BYTES && budget::is_on() { 0 } else { usual }
+    }
+
     async fn collect_shares(&mut self) -> Result<()> {
         let Some(oldest) = self.splitting.pop_front() else { return Ok(()) };
         self.pile_up(oldest.await?).await
@@ -295,14 +302,13 @@ impl Writer {
 
     async fn encode(&mut self, (key, rows): (Vec<u8>, Pile<RecordBatch>)) -> Result<()> {
         let (encoder, is_large) = (self.encoder.clone(), self.is_large);
+        let beside = self.at_once(rows.bytes, self.threads);
         self.encoding.push_back(Task::spawn(compute(rows.bytes, move || {
             let group = encoder.encode(rows.items, is_large)?;
             let bytes = encode::size(&group);
             Ok((key, Pile { partition: rows.partition, items: vec![group], bytes }))
         })));
-        while self.encoding.len() > self.threads
-            || self.encoding.front().is_some_and(Task::is_finished)
-        {
+        while self.encoding.len() > beside || self.encoding.front().is_some_and(Task::is_finished) {
             self.collect_group().await?;
         }
         Ok(())

@@ -12,6 +12,7 @@ use arrow::datatypes::{Int64Type, SchemaRef};
 use ledgerline_format::{Field, IdSet, Result};
 
 use super::{EARLY_BYTES, Group, OpenFile, PACED_ROWS, Reader};
+use crate::budget::Weight;
 use crate::conform::Conform;
 use crate::footer::{Chunk, Fetched, decoded_bytes};
 use crate::ids::members;
@@ -77,7 +78,9 @@ impl Group {
         let fetched = footer.fetch(&chunks).await?;
         compute(self.effort(&chunks), move || {
             self.open.footer.check_and_keep(self.index, &chunks, &fetched)?;
-            let passed = self.passing(&sieve, &roots, fetched.clone());
+            let weight = self.open.footer.weigh(self.index, &chunks, &fetched)?;
+            let light = Some(weight).filter(|it| !it.is_heavy());
+            let passed = light.and_then(|it| self.passing(&sieve, &roots, fetched.clone(), it));
             sieve.misses.fetch_add(if passed.is_some() { -1 } else { 1 }, Relaxed);
             passed.into_iter().for_each(|rows| self.pick(rows));
             Ok((self, Some(fetched)))
@@ -86,10 +89,18 @@ impl Group {
     }
 
     /// The rows that pass a sieve, if they are few. Any error is left for the whole read to find.
-    fn passing(&self, sieve: &Sieve, roots: &[usize], fetched: Fetched) -> Option<Vec<u64>> {
+    fn passing(
+        &self,
+        sieve: &Sieve,
+        roots: &[usize],
+        fetched: Fetched,
+        weight: Weight,
+    ) -> Option<Vec<u64>> {
         let OpenFile { reader, file, footer, .. } = &*self.open;
         let conform = Conform { origin: reader.origin(file), form: Form::Plain };
-        let mut decoder = self.decoder(roots, fetched, footer.metadata.clone(), PACED_ROWS).ok()?;
+        let mut decoder = self
+            .decoder(roots, fetched, footer.metadata.clone(), weight.rows_at_once(PACED_ROWS))
+            .ok()?;
         let (mut passed, mut seen) = (Vec::new(), 0);
         while let Some(stored) = decode(&footer.source.key, || decoder.next().transpose()).ok()? {
             let batch = conform.batch(&stored, &sieve.fields, &sieve.schema).ok()?;

@@ -6,10 +6,12 @@
 
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Fields};
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline::{Error, Lake, LiveFile};
-use ledgerline_data::{Batches, Reader, Shape, WriteOptions, Writer, describe, key_hashes};
+use ledgerline_data::budget::{self, Tally};
+use ledgerline_data::{Batches, Reader, Shape, WriteOptions, Writer, describe, key_hashes, weight};
 use ledgerline_format::layout::{self, Load};
 use ledgerline_format::{ColumnId, DataFile, KeySet, Location};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
@@ -19,6 +21,10 @@ use crate::failure::{Failure, Result, invalid};
 use crate::mirror::metadata;
 
 const DISCARD_WITHIN: Duration = Duration::from_secs(5);
+/// A commit's rows may come to so many times the length of its files, and this much more. Only
+/// rows that are nearly all alike come near it.
+const MOST_INFLATION: u64 = 10_000;
+const FREE_INFLATION: u64 = 16 << 30;
 
 /// A data file that an engine wrote.
 pub struct Upload {
@@ -47,7 +53,12 @@ impl Folder<'_> {
             .added
             .iter()
             .map(|(uri, bytes)| self.upload(shape, uri, *bytes, edit.appended.contains(uri)));
-        stream::iter(Vec::from_iter(files)).buffered(READS_AT_ONCE).try_collect().await
+        let uploads: Vec<Upload> =
+            stream::iter(Vec::from_iter(files)).buffered(READS_AT_ONCE).try_collect().await?;
+        if !shape.definition().key.is_empty() {
+            budget::check_keys(uploads.iter().map(|it| &it.file))?;
+        }
+        Ok(uploads)
     }
 
     async fn upload(
@@ -75,13 +86,19 @@ impl Folder<'_> {
         reader: Reader,
         uploads: impl IntoIterator<Item = &'a Upload>,
     ) -> Batches {
-        let mut first_row = 0;
+        let (mut first_row, mut most) = (0, FREE_INFLATION);
         let sources = uploads.into_iter().map(|Upload { file, .. }| {
             let live = LiveFile { id: 0, first_row, file: file.clone() };
             first_row = first_row.saturating_add(file.rows);
+            most = most.saturating_add(file.bytes.saturating_mul(MOST_INFLATION));
             Ok((live, self.lake.source(self.table, &file.location)?))
         });
-        reader.read(stream::iter(Vec::from_iter(sources)))
+        let batches = reader.read(stream::iter(Vec::from_iter(sources)));
+        let tally = Tally::new("this commit's rows", most);
+        let count = move |batch: RecordBatch| {
+            tally.add(weight(&batch).max(batch.num_rows() as u64)).map(|()| batch)
+        };
+        batches.map(move |batch| count(batch?)).boxed()
     }
 
     pub async fn adopt(self, shape: &Shape, uploads: &[Upload]) -> Result<Adopted> {

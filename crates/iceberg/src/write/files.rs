@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline::{Lake, TableId, TableView};
 use ledgerline_bucket::Hedging;
+use ledgerline_data::budget::{self, Tally};
 use ledgerline_format::layout;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -16,6 +17,7 @@ use crate::mirror::bait;
 
 pub const READS_AT_ONCE: usize = 32;
 const LONGEST_MANIFEST_BYTES: u64 = 64 << 20;
+const LONGEST_BLOCK_BYTES: u64 = 512 << 20;
 const DATA: i32 = 0;
 const POSITION_DELETES: i32 = 1;
 const ADDED: i32 = 1;
@@ -48,6 +50,25 @@ struct File {
     record_count: i64,
     #[serde(default)]
     referenced_data_file: Option<String>,
+}
+
+/// A record of an Avro file, which may inflate to any number of them.
+trait Record: DeserializeOwned {
+    /// About what it takes in memory.
+    fn bytes(&self) -> usize;
+}
+
+impl Record for Manifest {
+    fn bytes(&self) -> usize {
+        size_of::<Self>() + self.manifest_path.len()
+    }
+}
+
+impl Record for Entry {
+    fn bytes(&self) -> usize {
+        let File { file_path, referenced_data_file, .. } = &self.data_file;
+        size_of::<Self>() + file_path.len() + referenced_data_file.as_ref().map_or(0, String::len)
+    }
 }
 
 /// What some entries add to a table's live rows.
@@ -114,15 +135,17 @@ impl Folder<'_> {
         let (mut edit, mut listed, mut gained) = (FileEdit::default(), 0, 0);
         let mut uncovered = Vec::new();
         let is_bait = |uri: &str| bait::is_named_by(self.lake, self.table, uri);
+        let tally = &Tally::new("this commit's manifests", 2 * budget::most_kept());
         for snapshot in snapshots {
-            let list: Vec<Manifest> = self.records(&snapshot.manifest_list).await?;
+            let list: Vec<Manifest> = self.records(&snapshot.manifest_list, tally).await?;
             let rows = |m: &Manifest| {
                 live_rows(m.content, m.added_rows_count)
                     + live_rows(m.content, m.existing_rows_count)
             };
             listed = list.iter().map(rows).sum();
             let new = list.iter().filter(|new| new.added_snapshot_id == snapshot.snapshot_id);
-            let reads = Vec::from_iter(new.map(|new| self.records::<Entry>(&new.manifest_path)));
+            let reads =
+                Vec::from_iter(new.map(|new| self.records::<Entry>(&new.manifest_path, tally)));
             let entries = stream::iter(reads).buffered(READS_AT_ONCE).try_concat().await?;
             let is_new =
                 |entry: &Entry| entry.snapshot_id.is_none_or(|id| id == snapshot.snapshot_id);
@@ -176,13 +199,19 @@ impl Folder<'_> {
         Ok(bytes)
     }
 
-    async fn records<T: DeserializeOwned>(self, uri: &str) -> Result<Vec<T>> {
+    async fn records<T: Record>(self, uri: &str, tally: &Tally) -> Result<Vec<T>> {
         let bytes = self.whole(uri, LONGEST_MANIFEST_BYTES).await?;
-        let decode = || -> apache_avro::AvroResult<_> {
-            let records = apache_avro::Reader::new(&bytes[..])?;
-            records.map(|record| apache_avro::from_value(&record?)).collect()
+        tally.add(bytes.len() as u64)?;
+        // This bounds each block that is unpacked. Only the first call sets it.
+        apache_avro::util::max_allocation_bytes(
+            budget::most_kept().min(LONGEST_BLOCK_BYTES) as usize
+        );
+        let unfit = |error| invalid(format!("{uri} is not Iceberg v2's Avro: {error}"));
+        let decode = |record: apache_avro::AvroResult<_>| {
+            let record: T = record.and_then(|it| apache_avro::from_value(&it)).map_err(unfit)?;
+            Ok(tally.add(record.bytes() as u64).map(|()| record)?)
         };
-        decode().map_err(|error| invalid(format!("{uri} is not Iceberg v2's Avro: {error}")))
+        apache_avro::Reader::new(&bytes[..]).map_err(unfit)?.map(decode).collect()
     }
 }
 
