@@ -21,12 +21,12 @@ const MOST_AT_ONCE: usize = 10_000;
 impl Sweep<'_> {
     pub async fn redate(&self, state: &State) -> Result<()> {
         let (log, table, mut files) = (self.log.id(), &state.table, Vec::new());
+        let now = || self.objects.past_fence(log, self.objects.now_or_later());
         for area in [Area::Data, Area::Sets] {
-            let mut listing =
-                Listing::stamped(log, area, self.objects.now_or_later() + FAR..Time::MAX);
+            let mut listing = Listing::stamped(log, area, now() + FAR..Time::MAX);
             while let Some(page) = listing.next(self.objects).await? {
                 // The clock that is ahead may have been the store's, and have dated the object too.
-                let now = self.objects.now_or_later();
+                let now = now();
                 let dated = page.iter().filter_map(|found| {
                     Some((
                         layout::file_name(log, area, &found.key)?,

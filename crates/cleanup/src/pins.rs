@@ -226,8 +226,10 @@ async fn materialise(logs: &Logs, view: &View, named: &NamedPin) -> Result<Pin> 
         return Ok(Pin { id, expires, named_by, ..pin.clone() });
     }
     let (objects, View { table, mark, base, .. }) = (logs.objects(), view);
-    let snapshot =
-        objects.unique_name_after(base.checkpoint.map(|c| c.root.stamp).unwrap_or_default());
+    let snapshot = objects.unique_name_after(
+        (*table).into(),
+        base.checkpoint.map(|c| c.root.stamp).unwrap_or_default(),
+    );
     let manifest = Arc::new(logs.manifests().scrub(*table, &base.manifest, &view.tail).await?);
     let pinned =
         Pinned { table: *table, mark: *mark, definition: view.definition.clone(), manifest };

@@ -59,12 +59,17 @@ pub struct Context {
     #[arg(long, global = true, value_name = "KEY=VALUE", value_parser = pair)]
     label: Vec<(String, String)>,
     #[arg(skip)]
+    is_server: bool,
+    #[arg(skip)]
     opened: OnceLock<Lake>,
 }
 
 impl Context {
-    /// Keeps a commit from making this process read a file outside its table, unless told to.
-    pub fn distrust_imports(&mut self) {
+    /// Keeps a commit from making this process read a file outside its table, unless told to, from
+    /// dating its commits to other tables, and from filling its memory.
+    pub fn distrust_writers(&mut self) {
+        self.is_server = true;
+        ledgerline_data::budget::turn_on();
         self.allow_imports.get_or_insert_default();
     }
 
@@ -88,6 +93,7 @@ impl Context {
             create: self.create || defaults.create,
             storage_options: self.storage_options()?,
             allow_imports: self.allow_imports.clone(),
+            is_server: self.is_server,
             via: self.via,
             timeout: self.timeout.unwrap_or(defaults.timeout),
             hedge: !self.no_hedge,

@@ -48,7 +48,7 @@ pub fn main(words: Vec<OsString>) -> u8 {
     logging::start(command.log_filter(), context.json);
     hush_damaged_files();
     if command.acts_for_others() {
-        context.distrust_imports();
+        context.distrust_writers();
     }
     if !matches!(command, commands::Command::Sql(_)) {
         context.do_without_cache();

@@ -60,7 +60,8 @@ impl Writer {
             position: state.position,
             mark: state.table.mark,
             // Named first, so that the fence's check of this name covers the pieces too.
-            root: objects.unique_name_after(parent.map(|c| c.root.stamp).unwrap_or_default()),
+            root: objects
+                .unique_name_after(log.id(), parent.map(|c| c.root.stamp).unwrap_or_default()),
         };
         let base = log.base(parent).await?;
         let covered = parent.map_or(0, |parent| parent.mark.version);

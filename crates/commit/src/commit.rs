@@ -156,7 +156,7 @@ impl Writer {
 
     /// An id for a verdict that has no part.
     pub fn new_txn(&self) -> TxnId {
-        TxnId { request: self.0.clients.begin(self.objects()), attempt: 0 }
+        TxnId { request: self.0.clients.begin(self.objects(), &[]), attempt: 0 }
     }
 
     /// Has the lake take a table for dropped, by a verdict with no part. Its log must be gone.
@@ -188,7 +188,7 @@ impl Writer {
     pub async fn record(&self, log: LogId, action: Action) -> Result<Result<Mark, Refusal>> {
         check_limits(&action, None)?;
         self.objects().prepare_to_write().await?;
-        let id = self.0.clients.begin(self.objects());
+        let id = self.0.clients.begin(self.objects(), &[log]);
         let request = Request::Write(Write::new(id, action));
         let answer = timeout(self.options().timeout, self.ask(log, request));
         let outcome = match answer.await.map_err(|_| timed_out())?? {
@@ -216,7 +216,7 @@ impl Writer {
     ) -> Result<Result<T, Refusal>> {
         check_limits(&action, None)?;
         self.objects().prepare_to_stamp().await?;
-        let id = CommitId::of_record(log, self.0.clients.begin(self.objects()));
+        let id = CommitId::of_record(log, self.0.clients.begin(self.objects(), &[log]));
         let (write, delivery) = (Write::new(id.request, action), Delivery::default());
         let deadline = Instant::now() + self.options().timeout;
         let deliver = self.deliver_one(log, write, &delivery);

@@ -37,7 +37,8 @@ impl Writer {
         inspection: Checks<'_>,
         deadline: Instant,
     ) -> Result<(CommitId, Ending)> {
-        let request = self.0.clients.begin(self.objects());
+        let logs = Vec::from_iter(edits.iter().map(|edit| edit.table.into()));
+        let request = self.0.clients.begin(self.objects(), &logs);
         let writes = edits.iter().map(|edit| (edit.table, edit.action(), edit.basis.clone()));
         let after = self.logs().observed().newest();
         let features = Features::ALL;
@@ -50,7 +51,6 @@ impl Writer {
         };
         let (id, delivery) =
             (CommitId { table: changed.table, request, kind }, Delivery::until(deadline));
-        let logs = Vec::from_iter(edits.iter().map(|edit| edit.table.into()));
         let deliver = self.deliver(&txn, inspection, &delivery);
         let ending = self.conclude(id, &logs, deadline, &delivery, deliver).await?;
         // No history shows a rename, so the log's memory of its client is all that can tell of it.
@@ -174,8 +174,10 @@ pub(crate) struct Clients {
 }
 
 impl Clients {
-    pub fn begin(&self, objects: &Objects) -> RequestId {
-        let stamp = objects.request_stamp();
+    /// An id for a request to these logs.
+    pub fn begin(&self, objects: &Objects, logs: &[LogId]) -> RequestId {
+        let stamp =
+            logs.iter().fold(objects.request_stamp(), |at, log| objects.past_fence(*log, at));
         match self.free.lock().pop() {
             Some(last) if last.stamp <= stamp => {
                 RequestId { stamp, client: last.client, sequence: last.sequence + 1 }

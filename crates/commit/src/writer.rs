@@ -188,11 +188,13 @@ impl Writer {
     /// The numbers of a table's files run on, so that the table can remember them cheaply.
     fn next_data_name(&self, table: TableId) -> FileName {
         let mut last_names = self.0.last_names.lock();
+        let (objects, log) = (self.objects(), table.into());
         let name = match last_names.get(&table) {
             Some(&last) if last.number < NAMES_PER_ORIGIN => {
-                FileName { stamp: self.objects().now_or_later(), number: last.number + 1, ..last }
+                let stamp = objects.past_fence(log, objects.now_or_later());
+                FileName { stamp, number: last.number + 1, ..last }
             }
-            _ => self.objects().upload_name(),
+            _ => objects.upload_name_in(log),
         };
         if last_names.len() >= MOST_NAMED_TABLES {
             last_names.clear();

@@ -67,6 +67,8 @@ pub struct Options {
     pub limiter: Option<ReadLimiter>,
     /// What this handle's writes are dated after. If none is given, it is shared as the limiter is.
     pub observed: Option<Observed>,
+    /// Whether it works for many callers. Its writes then follow no commit that is dated in the future.
+    pub is_server: bool,
     /// The user that history names, unless it is empty. If none is given, [`Lake::open`] takes
     /// `LEDGERLINE_USER`, or else the process's own.
     pub user: Option<String>,
@@ -93,6 +95,7 @@ impl Default for Options {
             network: None,
             limiter: None,
             observed: None,
+            is_server: false,
             user: None,
             host: None,
         }
@@ -223,7 +226,10 @@ impl Lake {
         let (cache, memory_limit) = (options.new_cache(), options.memory_limit);
         let Options { via, timeout, checkpoint_every, manifest_shape, network, .. } = options;
         let objects = objects.sharing(options.limiter.unwrap_or_default());
-        let observed = options.observed.unwrap_or_default();
+        let observed = match options.is_server {
+            true => Observed::of_server(objects.clone()),
+            false => options.observed.unwrap_or_default(),
+        };
         let timeout = timeout.min(LONGEST_TIMEOUT);
         let author =
             Author::new(&options.user.unwrap_or_default(), &options.host.unwrap_or_default());

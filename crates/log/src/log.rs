@@ -273,7 +273,7 @@ impl Log {
 
     pub(crate) fn hear_of(&self, head: &Head) {
         self.observed.note(head.state.newest_time());
-        self.objects.hear_of_fence(head.state.fence.stamp);
+        self.objects.hear_of_fence(self.id, head.state.fence.stamp);
         self.objects.hear_of_format(self.id, &head.state);
     }
 

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_bucket::{CacheShare, Hedging, Objects};
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{Error, FileName, Piece, Result, TableId};
+use ledgerline_format::{Error, FileName, Piece, Result, TableId, Time};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -198,7 +198,7 @@ impl Pieces<'_> {
     /// Stores a piece. If it has several frames, the last is its index.
     pub async fn write(self, PieceBuilder { bytes, spans }: PieceBuilder) -> Result<Piece> {
         let index = spans.last().map(|last| last.start).filter(|start| *start > 0);
-        let name = self.shared.objects.unique_name();
+        let name = self.shared.objects.unique_name_after(self.table.into(), Time::default());
         let (piece, bytes) = (Piece { name, bytes: bytes.len() as u64, index }, Bytes::from(bytes));
         self.shared.objects.put(&self.key(&piece), bytes.clone(), Hedging::Idle).await?;
         if bytes.len() <= YOUNG_BYTES {

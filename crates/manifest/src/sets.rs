@@ -210,9 +210,10 @@ async fn put_part<T: Set>(
     set: &T,
     index: usize,
 ) -> Result<(FileName, Option<u32>)> {
-    let first = (objects.upload_name(), tokio::time::Instant::now());
+    let names = || objects.upload_name_in(table.into());
+    let first = (names(), tokio::time::Instant::now());
     let key = |name| layout::file(table.into(), Area::Sets, name);
     let frame = codec::encode(&set.part(index));
-    let name = objects.upload(first, || objects.upload_name(), key, |_| frame.clone()).await?;
+    let name = objects.upload(first, names, key, |_| frame.clone()).await?;
     Ok((name, codec::checksum(&frame)))
 }

@@ -14,6 +14,7 @@ from datetime import UTC, datetime, timedelta
 
 import ledgerline as ll
 import pytest
+import requests
 from conftest import SCHEMA, UPLOADING, Server, command, compiled, ids, rows
 from gateway import gateway, s3_error
 
@@ -562,3 +563,32 @@ def test_a_repair_under_a_fast_clock_dates_no_log_ahead(folder, run_ahead):
         lake.table("u").append(rows(3))
         lake.vacuum()
         lake.verify()
+
+
+@pytest.mark.parametrize(
+    ("ahead", "words"),
+    [
+        (30 * MINUTE, ["sql", "INSERT INTO own (id) VALUES (1)"]),
+        (365 * DAY, ["vacuum", "own", "--trust-clock"]),
+    ],
+    ids=["date", "fence"],
+)
+def test_one_tables_future_moves_nothing_else_in_a_server(
+    folder, run_ahead, monkeypatch, ahead, words
+):
+    with ll.open(folder) as lake:
+        for name in "own", "other":
+            lake.create_table(name, SCHEMA).append(rows(1))
+        lake.grant("manage", whole_lake=True, users="ada")
+    run_ahead(ahead, folder, *words)
+    monkeypatch.setenv("LEDGERLINE_SIGNING_KEY", "k" * 40)
+    token = subprocess.check_output([command(), "--lake", str(folder), "token", "ada"], text=True)
+    headers = {"authorization": f"Bearer {token.strip()}"}
+    change = {"requirements": [], "updates": [{"action": "set-properties", "updates": {"a": "b"}}]}
+    with Server("--lake", str(folder), "iceberg", "--listen", "127.0.0.1:0") as server:
+        tables = f"{server.url}/v1/namespaces/default/tables"
+        requests.get(f"{tables}/own", headers=headers)
+        assert requests.post(f"{tables}/other", headers=headers, json=change).status_code == 200
+        assert "dated in the future" in requests.delete(f"{tables}/own", headers=headers).text
+    dated = ll.open(folder).table("other").history()[0].timestamp
+    assert dated < datetime.now(UTC) + timedelta(seconds=4)

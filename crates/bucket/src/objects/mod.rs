@@ -13,14 +13,14 @@ mod vouchers;
 mod waiting;
 mod witnesses;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_format::codec::{self, Framed};
-use ledgerline_format::{Error, Result, Time};
+use ledgerline_format::{Error, LogId, Result, Time};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
@@ -105,7 +105,8 @@ pub struct Objects {
     clock: Arc<Mutex<Option<Clock>>>,
     setting_clock: Arc<tokio::sync::Mutex<()>>,
     honours_conditions: Arc<OnceCell<()>>,
-    last_stamp: Arc<Mutex<Time>>,
+    /// That of any name, and those of the logs whose names are ahead of it.
+    last_stamps: Arc<Mutex<(Time, BTreeMap<LogId, Time>)>>,
     witnesses: Arc<Mutex<Witnesses>>,
     /// None if the bucket is taken for a lake as it is.
     presence: Option<Arc<Presence>>,
@@ -135,7 +136,7 @@ impl Objects {
             clock: Arc::default(),
             setting_clock: Arc::default(),
             honours_conditions: Arc::default(),
-            last_stamp: Arc::default(),
+            last_stamps: Arc::default(),
             witnesses: Arc::default(),
             presence: None,
             backups: Arc::default(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
-use ledgerline_format::{Error, FileName, Result, Time, layout};
+use ledgerline_format::{Error, FileName, LogId, Result, Time, layout};
 use tokio::time::{Instant, timeout};
 
 use super::{Hedging, LASTING_REFUSAL, Objects};
@@ -168,8 +168,8 @@ impl Objects {
     }
 
     /// The time for a segment, and a later one that it may really be, if the witnesses disagree.
-    pub fn now_and_latest(&self) -> (Time, Option<Time>) {
-        let now = self.now();
+    pub fn now_and_latest(&self, log: LogId) -> (Time, Option<Time>) {
+        let now = self.past_fence(log, self.now());
         let latest = self.now_or_later().min(now + MOST_SKEW);
         (now, Some(latest).filter(|latest| *latest > now + ERROR))
     }
@@ -196,19 +196,35 @@ impl Objects {
         FileName { stamp: self.now_or_later(), origin: self.env.random(), number: 0 }
     }
 
-    /// A new name for a root or a piece, which the log refuses if it is dated too far ahead.
-    /// Stamps rise, even if the clock is set back.
-    pub fn unique_name(&self) -> FileName {
-        self.unique_name_after(Time::default())
+    /// The same for a file that this log will hold against its fence.
+    pub fn upload_name_in(&self, log: LogId) -> FileName {
+        let name = self.upload_name();
+        FileName { stamp: self.past_fence(log, name.stamp), ..name }
     }
 
-    /// The same, with this and all later stamps after `earlier`, which a faster clock may have read.
-    pub fn unique_name_after(&self, earlier: Time) -> FileName {
+    /// A new name. Stamps rise, even if the clock is set back.
+    pub fn unique_name(&self) -> FileName {
+        self.name_after(&mut self.last_stamps.lock().0)
+    }
+
+    fn name_after(&self, last: &mut Time) -> FileName {
         // A stamp that was far ahead would hold all later ones there.
         let now = if self.has_rift() { self.now_or_earlier() } else { self.now() };
-        let mut last = self.last_stamp.lock();
-        *last = now.max(earlier.max(*last).next());
+        *last = now.max(last.next());
         FileName { stamp: *last, origin: self.env.random(), number: 0 }
+    }
+
+    /// A new name for a root or a piece, which its log refuses if it is dated too far ahead. This
+    /// and all later stamps of that log are after `earlier`, which a faster clock may have read.
+    pub fn unique_name_after(&self, log: LogId, earlier: Time) -> FileName {
+        let (last, ahead) = &mut *self.last_stamps.lock();
+        let (name, least) = (self.name_after(last), self.past_fence(log, earlier));
+        let last = ahead.remove(&log).unwrap_or_default().max(least);
+        if name.stamp > last {
+            return name;
+        }
+        ahead.insert(log, last.next());
+        FileName { stamp: last.next(), ..name }
     }
 }
 

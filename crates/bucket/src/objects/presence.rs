@@ -38,8 +38,7 @@ impl Objects {
             let _alone = presence.looking.lock().await;
             if unseen().is_some() && !self.reads_a_lake().await? {
                 if presence.may_create {
-                    self.bucket.check_safe_to_write()?;
-                    self.create_anywhere(layout::MARKER, MARKER_TEXT).await?;
+                    self.mark_lake().await?;
                 } else if !self.lists_a_lake().await? {
                     return Err(Error::NoLake(presence.uri.clone()));
                 }
@@ -49,6 +48,12 @@ impl Objects {
         };
         // Boxed because every write holds this future.
         Box::pin(self.in_time(look)).await
+    }
+
+    /// Writes the marker, unless it is there.
+    pub async fn mark_lake(&self) -> Result<()> {
+        self.bucket.check_safe_to_write()?;
+        self.create_anywhere(layout::MARKER, MARKER_TEXT).await.map(drop)
     }
 
     pub(super) fn note_found(&self, key: &str) {

@@ -1,6 +1,7 @@
 //! What else tells the time, beside readings of the store's clock: the dates on replies, a
 //! machine's uptime, and fences.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,8 +19,10 @@ pub struct Witnesses {
     reading: Option<Reading>,
     /// In a folder, the time by the wall clock less the leaps that are in doubt.
     unleapt: Option<(Time, Instant)>,
-    /// The highest fence that was ahead of this process's time.
+    /// The lake log's highest fence that was ahead of this process's time.
     pub(super) fence: Time,
+    /// The same for each table. Its writers may have no right to any other.
+    fences: BTreeMap<LogId, Time>,
 }
 
 impl Witnesses {
@@ -48,13 +51,20 @@ impl Objects {
         self.witnesses.lock().reading
     }
 
-    /// A log has this fence. Should it be ahead, it was chosen while every witness was wrong. Time
-    /// then stands at the fence until it catches up, or nothing could be written before that.
-    pub fn hear_of_fence(&self, stamp: Time) {
+    /// A log has this fence. Should it be ahead, it was chosen while every witness was wrong. That
+    /// log's time then stands at the fence until it catches up, or nothing could be written to it.
+    /// Only the lake log's fence holds for the whole lake.
+    pub fn hear_of_fence(&self, log: LogId, stamp: Time) {
         if stamp > self.now_by_clock() + ERROR {
-            let mut witnesses = self.witnesses.lock();
-            witnesses.fence = witnesses.fence.max(stamp);
+            let Witnesses { fence, fences, .. } = &mut *self.witnesses.lock();
+            let fence = if log == LogId::Lake { fence } else { fences.entry(log).or_default() };
+            *fence = stamp.max(*fence);
         }
+    }
+
+    /// A time, or a table's fence if that is later. Whatever is stamped for a log must go by this.
+    pub fn past_fence(&self, log: LogId, time: Time) -> Time {
+        self.witnesses.lock().fences.get(&log).map_or(time, |fence| time.max(*fence))
     }
 
     /// [`Self::now_or_earlier`], less any leaps of a folder's clock that the user has not trusted.

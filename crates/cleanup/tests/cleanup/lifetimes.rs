@@ -345,8 +345,14 @@ async fn a_fence_that_was_chosen_while_every_clock_was_ahead_shuts_no_table() {
         world.process().writer.record(table.into(), fence).await.unwrap().unwrap();
     }
 
-    let writer = world.process();
-    for table in tables.into_iter().chain([process.create("unfenced", HOUR, HOUR).await]) {
+    let (writer, unfenced) = (world.process(), process.create("unfenced", HOUR, HOUR).await);
+    for table in tables {
+        writer.logs.view(table, Target::Latest).await.unwrap();
+    }
+    writer.append(unfenced).await.unwrap();
+    let dated = writer.logs.view(unfenced, Target::Latest).await.unwrap().mark.time;
+    assert!(dated < stamp - DAY * 29, "a table's fence dates no other table");
+    for table in [unfenced].into_iter().chain(tables) {
         writer.logs.view(table, Target::Latest).await.unwrap();
         writer.append(table).await.unwrap();
         let staged = writer.upload(table).await.unwrap();

@@ -243,7 +243,7 @@ impl Committer {
             !self.unready.contains(it) && !self.new_keys.holds(**it)
         });
         let order = self.tactics.order(ready.map(|(number, waiter)| (*number, waiter.part())));
-        let (time, latest) = objects.now_and_latest();
+        let (time, latest) = objects.now_and_latest(self.log.id());
         let request = |it| Some(&*self.waiters.get(&it)?.request);
         let requests = self.throttles.choose(self.locks.choose(order, request), request);
         self.tell(Event::Claim(Plan {

@@ -160,7 +160,7 @@ impl Logs {
             None => self.describe_by(&log, log.head(Need::Summary).await?).await?,
         };
         self.observed().note(description.newest);
-        self.objects().hear_of_fence(description.fence);
+        self.objects().hear_of_fence(log.id, description.fence);
         log.note_definition(description.definition.clone());
         Ok(description)
     }
