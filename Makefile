@@ -20,7 +20,7 @@ CORES := $(shell nproc)
 SUITES := $(wildcard $(foreach crate,bench crates/* testing/*,$(crate)/tests/*.rs $(crate)/tests/*/main.rs))
 SUITES := $(sort $(basename $(notdir $(SUITES:/main.rs=))))
 # Those that use sockets, other processes or the machine's clock.
-REAL_SUITES := api busy cloud cluster connections contract full_link gateways http impostors listening replies rights run sessions volumes
+REAL_SUITES := api busy cloud cluster connections contract full_link gateways http impostors issuer listening replies rights run sessions volumes
 
 PROFILE ?= dev
 BUILT := $(TARGET)/$(PROFILE:dev=debug)

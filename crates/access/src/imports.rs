@@ -1,7 +1,7 @@
 //! Patterns for a table's imported files that take in as little else as they can. No I/O.
 //!
-//! A policy can name only a few files. The rest of an adopted table's lie at one depth under its
-//! source's folder, in folders that are named alike. Any other import may lie among anybody's files.
+//! A policy can name only a few files, and a pattern also reaches what is put there later. So one is
+//! used only within a folder that the operator has said to be one table's.
 
 use std::collections::BTreeSet;
 
@@ -22,7 +22,7 @@ pub struct Imports {
 }
 
 impl Imports {
-    /// Of these files, in a table that may have been adopted from a folder. All are URIs.
+    /// Of these files, in a table that may have such a folder. All are URIs.
     pub fn new(lake: &str, adopted_from: Option<&str>, files: Vec<String>) -> Result<Self> {
         let (lake, mut imports) = (plain_path(lake)?, Self::default());
         // One that has the lake in it, or lies in the lake, has more than this table's files.

@@ -3,27 +3,30 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use jsonwebtoken::DecodingKey;
 use jsonwebtoken::jwk::{AlgorithmParameters, Jwk, PublicKeyUse};
-use jsonwebtoken::{DecodingKey, Validation};
 use ledgerline_format::{Error, Result};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use serde_json::{Map, Value};
+use serde_json::Value;
 use tokio::time::Instant;
 use url::{Host, Url};
 
 use crate::Rejection;
+use crate::jwt::Jwt;
 
-/// Its keys are read again after this long, so one that it has withdrawn stops serving.
-const REREAD: Duration = Duration::from_mins(5);
+/// Its keys serve for this long, so one that it has withdrawn stops serving.
+const FRESH: Duration = Duration::from_mins(5);
+/// While tokens come they are read again this early, so that none waits.
+const REREAD: Duration = Duration::from_mins(4);
+/// For this long after a read has failed, no token whose key is known waits for another.
+const TAKEN_FOR_DOWN: Duration = Duration::from_secs(15);
 /// While it cannot be reached, the last keys serve until they are this old.
 const LONGEST_OUTAGE: Duration = Duration::from_hours(1);
 /// Anyone can name an unknown key, so it is asked no more often than this.
 const REST: Duration = Duration::from_secs(1);
 const REQUEST: Duration = Duration::from_secs(5);
-/// How far its clock may be from this one.
-const LEEWAY_SECONDS: u64 = 5;
 
 /// An issuer, and the audience that this catalog is to it.
 pub struct Issuer {
@@ -32,6 +35,8 @@ pub struct Issuer {
     claim: String,
     http: reqwest::Client,
     keys: Mutex<Option<Arc<Keys>>>,
+    /// When the last read failed, if it did.
+    failed: Mutex<Option<Instant>>,
     /// Held during a read. It has when the last one ended, and how.
     reading: tokio::sync::Mutex<Option<(Instant, Result<(), String>)>>,
 }
@@ -67,51 +72,49 @@ impl Issuer {
         let http =
             http.timeout(REQUEST).build().map_err(|it| Error::InvalidInput(it.to_string()))?;
         let [url, audience, claim] = [url, audience, claim].map(str::to_owned);
-        Ok(Self { url, audience, claim, http, keys: Mutex::default(), reading: Default::default() })
+        let (keys, failed, reading) = Default::default();
+        Ok(Self { url, audience, claim, http, keys, failed, reading })
     }
 
     /// The user that a token names.
     pub async fn user_of(self: &Arc<Self>, token: &str) -> Result<String, Rejection> {
         let invalid = |why: &str| Rejection::Invalid(why.to_owned());
-        let header =
-            jsonwebtoken::decode_header(token).map_err(|_| invalid("it is no signed JWT"))?;
-        let keys = self.keys_for(header.kid.as_ref()).await?;
-        let mut validation = Validation::new(header.alg);
-        validation.set_issuer(&[&self.url]);
-        validation.set_audience(&[&self.audience]);
-        validation.set_required_spec_claims(&["exp", "iss", "aud"]);
-        (validation.leeway, validation.validate_nbf) = (LEEWAY_SECONDS, true);
-        let mut claims: Result<Map<String, Value>, _> = Err(invalid("the issuer has no such key"));
-        for key in keys.named(header.kid.as_ref()) {
-            claims = claims.or_else(|_| match jsonwebtoken::decode(token, key, &validation) {
-                Ok(decoded) => Ok(decoded.claims),
-                Err(error) => Err(invalid(why_refused(error.kind()))),
-            });
-        }
-        let claims = claims?;
-        let is_verified = |it: &Value| *it == true || *it == "true";
-        if self.claim == "email" && !claims.get("email_verified").is_none_or(is_verified) {
-            return Err(invalid("its email is not verified"));
+        let jwt = Jwt::parse(token).ok_or_else(|| invalid("it is no signed JWT"))?;
+        let keys = self.keys_for(jwt.key_id()).await?;
+        let claims = jwt.claims(keys.named(jwt.key_id()), &self.url, &self.audience);
+        let claims = claims.map_err(invalid)?;
+        // Entra has the second. An issuer that sends neither has not said who owns the address.
+        let said = Vec::from_iter(
+            ["email_verified", "xms_edov"].map(|it| claims.get(it)).into_iter().flatten(),
+        );
+        let is_true = |it: &&Value| **it == true || **it == "true" || **it == "1";
+        if self.claim == "email" && (said.is_empty() || !said.iter().all(is_true)) {
+            return Err(invalid("its email is not verified, by email_verified or xms_edov"));
         }
         let user = claims.get(&self.claim).and_then(Value::as_str).filter(|it| !it.is_empty());
         user.map(str::to_owned).ok_or_else(|| invalid(&format!("it has no claim {:?}", self.claim)))
     }
 
-    /// A request waits for the issuer only if no key at hand can serve it.
+    /// A request waits for the issuer unless a fresh key can serve it, or the issuer is down.
     async fn keys_for(self: &Arc<Self>, id: Option<&String>) -> Result<Arc<Keys>, Rejection> {
         let usable = || self.keys.lock().clone().filter(|it| it.read.elapsed() < LONGEST_OUTAGE);
-        if let Some(keys) = usable().filter(|it| it.named(id).next().is_some()) {
+        let known = || usable().filter(|it| it.named(id).next().is_some());
+        // On its own task, so that a caller who hangs up cannot cut the rest short.
+        let read_again = || {
+            let issuer = self.clone();
+            tokio::spawn(async move { issuer.read_again().await })
+        };
+        let is_down = self.failed.lock().is_some_and(|it| it.elapsed() < TAKEN_FOR_DOWN);
+        if let Some(keys) = known().filter(|it| it.read.elapsed() < FRESH || is_down) {
             if keys.read.elapsed() > REREAD && self.reading.try_lock().is_ok() {
-                let issuer = self.clone();
-                tokio::spawn(async move { issuer.read_again().await });
+                drop(read_again());
             }
             return Ok(keys);
         }
-        let issuer = self.clone();
-        // On its own task, so that a caller who hangs up cannot cut the rest short.
-        let read = tokio::spawn(async move { issuer.read_again().await }).await;
-        read.unwrap_or_else(|error| Err(error.to_string())).map_err(Rejection::Unavailable)?;
-        usable().ok_or_else(|| Rejection::Unavailable("it gave no keys".to_owned()))
+        match read_again().await.unwrap_or_else(|error| Err(error.to_string())) {
+            Ok(()) => usable().ok_or_else(|| Rejection::Unavailable("it gave no keys".to_owned())),
+            Err(error) => known().ok_or(Rejection::Unavailable(error)),
+        }
     }
 
     /// All who wait at once share the next read.
@@ -125,6 +128,7 @@ impl Issuer {
         let outcome = self.read().await.map(|keys| *self.keys.lock() = Some(keys.into()));
         let outcome =
             outcome.inspect_err(|error| tracing::warn!(%error, "cannot read the issuer's keys"));
+        *self.failed.lock() = outcome.is_err().then(Instant::now);
         last.insert((Instant::now(), outcome)).1.clone()
     }
 
@@ -162,17 +166,4 @@ fn check_url(text: &str) -> Result<(), String> {
     };
     let refusal = || "an issuer and its keys need URLs with https, or on loopback".to_owned();
     Url::parse(text).is_ok_and(is_safe).then_some(()).ok_or_else(refusal)
-}
-
-/// The library's own words may quote the token.
-fn why_refused(kind: &jsonwebtoken::errors::ErrorKind) -> &'static str {
-    use jsonwebtoken::errors::ErrorKind::*;
-    match kind {
-        ExpiredSignature => "it has expired",
-        ImmatureSignature => "it is not valid yet",
-        InvalidIssuer => "it is from another issuer",
-        InvalidAudience => "it is for another audience",
-        MissingRequiredClaim(_) => "it lacks exp, iss or aud",
-        _ => "the issuer did not sign it",
-    }
 }

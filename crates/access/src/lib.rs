@@ -11,6 +11,7 @@
 mod audit;
 mod imports;
 mod issuer;
+mod jwt;
 mod lender;
 mod policy;
 mod signed;
@@ -62,6 +63,11 @@ pub struct Args {
     /// How long those keys last, and so how long they may outlast a revocation.
     #[arg(long, value_name = "SPAN", default_value = "1h", value_parser = humantime::parse_duration)]
     pub lend_for: Duration,
+    /// Folders from which tables were adopted, and that hold nothing else. Such a table's keys may
+    /// read whatever lies beside its files. Any other imported file is lent only by its own name.
+    #[arg(long, env = "LEDGERLINE_LEND_FOLDERS", value_name = "FOLDERS", value_delimiter = ',')]
+    #[arg(requires = "lend_role")]
+    pub lend_folders: Vec<String>,
     /// The store's endpoint for engines, if they cannot reach the catalog's own.
     #[arg(long, value_name = "URL", requires = "lend_role")]
     pub lend_endpoint: Option<String>,

@@ -16,6 +16,9 @@ const LONGEST_POLICY: usize = 2048;
 /// DuckDB names its delete files by UUIDs. In Ceph, a `*` ends at the first byte like the one after it.
 const DELETES: &str = "*-*-*-*-*-deletes.parquet";
 
+/// For a bucket under a customer's key: to read, and to write. They serve only through S3.
+const KMS_ACTIONS: [&str; 2] = ["kms:Decrypt", "kms:GenerateDataKey"];
+
 /// What a borrower does with a table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Use {
@@ -46,8 +49,9 @@ pub fn upload_folder(user: &str) -> String {
 }
 
 impl Reach {
-    /// `lake` is its URI, and `partition` is as in `arn:aws:`.
-    pub(crate) fn policy(&self, lake: &str, partition: &str) -> Result<String> {
+    /// `lake` is its URI, and `role` the ARN of the role that is lent.
+    pub(crate) fn policy(&self, lake: &str, role: &str) -> Result<String> {
+        let partition = role.split(':').nth(1).unwrap_or("aws");
         let arn = |path: &str| format!("arn:{partition}:s3:::{path}");
         let home = format!("{}{}/", plain_path(lake)?, layout::home(self.table.into()));
         let within = |pattern: &str| arn(&format!("{home}{pattern}"));
@@ -72,17 +76,34 @@ impl Reach {
             list["Condition"] = json!({"StringLike": {"s3:prefix": [format!("{folder}{listed}")]}});
             statements.extend([allow(&actions, &written), list]);
         }
-        let policy = json!({"Version": "2012-10-17", "Statement": statements}).to_string();
+        // Only Amazon's roles name an account, and other stores may refuse actions that are not S3's.
+        if role.split(':').nth(4).is_some_and(|it| it.len() == 12 && it.parse::<u64>().is_ok()) {
+            let actions = &KMS_ACTIONS[..if self.purpose == Use::Read { 1 } else { 2 }];
+            let mut keys = allow(actions, &["*".to_owned()]);
+            keys["Condition"] = json!({"StringLike": {"kms:ViaService": "s3.*"}});
+            statements.push(keys);
+        }
+        let policy = escaped(&json!({"Version": "2012-10-17", "Statement": statements}));
         if policy.len() > LONGEST_POLICY {
             return Err(Error::Unsupported(format!(
                 "no keys can be lent for this table's {} imported files, since a policy can name \
-                 only a few, and their folder may hold others: adopt that folder instead, or copy \
-                 them in with a full compaction",
+                 only a few, and their folder may hold others: copy them in with a full \
+                 compaction. If their folder holds nothing else, adopt that folder instead, and \
+                 give it to the catalog in --lend-folders",
                 self.imports.allowed.len()
             )));
         }
         Ok(policy)
     }
+}
+
+/// STS takes no character above U+00FF.
+fn escaped(policy: &Value) -> String {
+    let escape = |unit| match u8::try_from(unit) {
+        Ok(byte) => char::from(byte).to_string(),
+        Err(_) => format!("\\u{unit:04x}"),
+    };
+    policy.to_string().encode_utf16().map(escape).collect()
 }
 
 fn allow(actions: &[&str], resources: &[String]) -> Value {

@@ -74,9 +74,7 @@ pub fn unverified_subject(token: &str) -> Option<String> {
     struct Subject {
         sub: String,
     }
-    // The library knows no header without an algorithm, so it is given `{"alg":"RS256"}`.
-    let token = format!("eyJhbGciOiJSUzI1NiJ9.{}.", token.split('.').nth(1)?);
-    let claims = jsonwebtoken::dangerous::insecure_decode::<Subject>(token).ok()?.claims;
+    let claims: Subject = crate::jwt::decode_part(token.split('.').nth(1)?)?;
     Some(claims.sub).filter(|it| !it.is_empty())
 }
 

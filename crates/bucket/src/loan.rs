@@ -35,6 +35,8 @@ pub struct LentKeys {
 pub struct Way {
     /// One that has been answering. None for Amazon's own.
     pub endpoint: Option<String>,
+    /// Whether that endpoint names the bucket already.
+    pub names_bucket: bool,
     /// What requests are signed for.
     pub region: String,
 }

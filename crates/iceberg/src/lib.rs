@@ -76,6 +76,8 @@ pub struct Args {
     pub users: ledgerline_access::Args,
 }
 
+/// How long a server that stops waits for the changes whose clients have hung up.
+const LAST_CHANGES: std::time::Duration = std::time::Duration::from_secs(10);
 const CLIENTS_AT_ONCE: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 
 /// Held while a client's load of a table is noted. It has this server's last note, in case the
@@ -158,6 +160,7 @@ impl Server {
         let new_token = args.default_token.make().filter(|_| write.or(read).or(key).is_none());
         let tokens = Tokens::new(write.or(new_token.as_deref()), read, key)?;
         let catalog = Catalog::new(lake.clone(), Access::new(tokens, &args.users, &lake)?);
+        catalog.access.check_lender().await?;
         Ok(Self { socket: args.listen.bind_for(tokens.door).await?, catalog, new_token })
     }
 
@@ -175,8 +178,11 @@ impl Server {
     pub async fn run(self, stop: impl Future<Output = ()>) -> Result<()> {
         let Self { socket: server, catalog, .. } = self;
         let router = routes::router(catalog.clone());
+        let shared = catalog.shared.clone();
         let _lease =
-            AbortOnDropHandle::new(tokio::spawn(async move { catalog.access.keep_grants().await }));
-        server.run(router, stop).await
+            AbortOnDropHandle::new(tokio::spawn(async move { shared.access.keep_grants().await }));
+        let outcome = server.run(router, stop).await;
+        let _ = tokio::time::timeout(LAST_CHANGES, catalog.access.finish_changes()).await;
+        outcome
     }
 }

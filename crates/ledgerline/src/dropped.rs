@@ -79,6 +79,8 @@ impl Lake {
         let by_id = || dropped().find(|(id, _)| id.to_string() == name);
         let (id, last) = by_name.or_else(by_id).ok_or_else(|| not_dropped(name))?;
         let name = to.unwrap_or(last);
+        // The drop has revoked the table's grants.
+        self.outlast_leases(catalog).await;
         self.writer().undrop_table(id, name, self.first_rows(Vec::new())).await?;
         Ok((id, name.to_owned()))
     }

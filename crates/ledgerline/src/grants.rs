@@ -7,22 +7,31 @@ use std::time::Duration;
 
 use ledgerline_bucket::Hedging;
 use ledgerline_commit::explain;
+use ledgerline_format::backup::round_key;
 use ledgerline_format::feature::GRANTS;
-use ledgerline_format::grants::{self as stored, GrantEdit, MOST_GRANTS, Privilege, Scope};
+use ledgerline_format::grants::{
+    self as stored, GRANT_CHANGES_KEPT, GrantChange, GrantEdit, Grants, MOST_GRANTS, Privilege,
+    Scope,
+};
 pub use ledgerline_format::grants::{Grantee, Right};
 use ledgerline_format::note::Author;
 use ledgerline_format::upgrade::Required;
 use ledgerline_format::{Action, Catalog, LogId, Refusal, State, layout};
+use ledgerline_repair::{PLAN_OUTLASTS_SUSPENSION, is_mending_lake_log};
+use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::namespaces::split;
 use crate::{Error, Lake, Result, TableId, Time, invalid};
 
 /// A catalog goes by grants for this long from when it began to read them. A change waits that out.
 pub const LEASE: Duration = Duration::from_millis(500);
 /// For clocks that run at different rates.
 const SLACK: Duration = Duration::from_millis(50);
+const _: () =
+    assert!(LEASE.saturating_add(SLACK).as_millis() <= PLAN_OUTLASTS_SUSPENSION.as_millis());
 
 /// What a right is on, by name.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -196,35 +205,54 @@ impl Lake {
         Ok(())
     }
 
-    /// Lets a user manage a table that it has just created.
+    /// Lets a user manage a table that it has just created, unless that might undo a revocation.
     pub async fn grant_to_creator(&self, table: TableId, user: Arc<str>) -> Result<()> {
-        let grant = (Grantee::User(user), Privilege::Right(Scope::Table(table), Right::Manage));
-        self.edit_grants(&|_| Ok((vec![grant.clone()], Vec::new())), false).await
+        let add = |catalog: &Catalog| {
+            check_creator(catalog, table, &user)?;
+            let privilege = Privilege::Right(Scope::Table(table), Right::Manage);
+            Ok((vec![(Grantee::User(user.clone()), privilege)], Vec::new()))
+        };
+        self.edit_grants(&add, false).await
     }
 
     /// Revokes all of these, or none. Each must stand, so that a mistyped one does not pass for done.
+    /// One that does not stand can no longer be made by a call whose outcome was unknown.
     ///
     /// It returns once no catalog goes by them. Keys that were lent last until they expire.
     pub async fn revoke(&self, grants: &[Grant]) -> Result<()> {
         check_some(grants)?;
+        let State { required, .. } = &self.logs().lake().refresh().await?.state;
+        // A record would end a backup, where no grant holds.
+        let may_be_late = required.has(GRANTS) && !self.logs().objects().is_still_backup().await?;
+        let absent = Mutex::new(None);
         let remove = |catalog: &Catalog| {
-            let standing = grants.iter().map(|grant| match grant.in_terms_of(catalog)? {
-                grant if catalog.grants.has(&grant) => Ok(grant),
-                grant => {
-                    let row = GrantRow::new(&grant, &names_of(catalog));
-                    Err(Error::NotFound(format!("there is no grant of {row}")))
-                }
-            });
-            Ok((Vec::new(), standing.collect::<Result<_>>()?))
+            let all = grants.iter().map(|it| it.in_terms_of(catalog));
+            let (standing, missing): Lists =
+                all.collect::<Result<Vec<_>>>()?.into_iter().partition(|it| catalog.grants.has(it));
+            let row = missing.first().map(|it| GrantRow::new(it, &names_of(catalog)));
+            let error = row.map(|row| Error::NotFound(format!("there is no grant of {row}")));
+            absent.lock().clone_from(&error);
+            match error {
+                None => Ok((Vec::new(), standing)),
+                // They may be on their way, and only a revocation that takes effect outruns a
+                // grant. So one record makes and revokes them.
+                Some(_) if may_be_late => Ok((missing.clone(), missing)),
+                Some(error) => Err(error),
+            }
         };
         // Also after an error, since another may have revoked it a moment ago.
         let outcome = self.edit_grants(&remove, false).await;
         sleep(LEASE + SLACK).await;
-        outcome
+        outcome.and(absent.into_inner().map_or(Ok(()), Err))
     }
 
     /// Puts the grants in force in a backup, in another copy, or after a repair of the lake log.
     pub async fn confirm_grants(&self) -> Result<()> {
+        if is_mending_lake_log(self.logs().objects()).await? {
+            return Err(invalid(
+                "a repair of the lake has not ended: run `ledgerline repair` first",
+            ));
+        }
         self.edit_grants(&|_| Ok(Lists::default()), true).await
     }
 
@@ -238,14 +266,32 @@ impl Lake {
     /// Whether the grants wait to be [confirmed](Self::confirm_grants).
     pub async fn are_grants_suspended(&self) -> Result<bool> {
         let grants = &self.logs().lake().refresh().await?.state.catalog.grants;
-        Ok(!grants.is_unused() && grants.site != Some(self.site_of_grants().await?))
+        Ok(!self.holds_in_force(grants).await?)
+    }
+
+    /// Whether the grants of a head that has just been read were made or confirmed in this very lake.
+    /// The answer holds only if that read began less than a [`LEASE`] ago.
+    pub async fn holds_in_force(&self, grants: &Grants) -> Result<bool> {
+        if grants.site.is_none() {
+            return Ok(grants.is_unused());
+        }
+        let (site, is_mending) =
+            futures::try_join!(self.site_of_grants(), is_mending_lake_log(self.logs().objects()))?;
+        Ok(site == grants.site && !is_mending)
+    }
+
+    /// Waits until no catalog goes by any grant that this head lacks.
+    pub(crate) async fn outlast_leases(&self, catalog: &Catalog) {
+        if !catalog.grants.is_unused() {
+            sleep(LEASE + SLACK).await;
+        }
     }
 
     /// The last 1,024 changes of grants, newest first.
     pub async fn grant_history(&self) -> Result<Vec<GrantEvent>> {
         let catalog = &self.logs().lake().refresh().await?.state.catalog;
         let names = names_of(catalog);
-        let events = catalog.grants.changes.iter().rev().map(|change| {
+        let events = lasting_changes(&catalog.grants).into_iter().rev().map(|change| {
             let by = change.by.as_ref().map(Author::parts).unwrap_or_default();
             let [user, host] = by.map(|it| it.map(str::to_owned));
             let operation = if change.is_granted { "grant" } else { "revoke" };
@@ -256,11 +302,15 @@ impl Lake {
     }
 
     /// What tells this lake from its copies, even from one that has taken its address: that, and the
-    /// store's date on its marker.
-    pub async fn site_of_grants(&self) -> Result<u64> {
-        let marker = self.logs().objects().get(layout::MARKER, None, Hedging::Normal).await?;
-        let founded = marker.map_or(0, |it| it.modified.0 / 1_000_000);
-        Ok(xxh3_64(format!("{}@{founded}", self.address()).as_bytes()))
+    /// store's date on its marker. A lake that began as a backup has its first round instead.
+    async fn site_of_grants(&self) -> Result<Option<u64>> {
+        for key in [layout::MARKER.to_owned(), round_key(0)] {
+            if let Some(first) = self.logs().objects().get(&key, None, Hedging::Normal).await? {
+                let founded = first.modified.0 / 1_000_000;
+                return Ok(Some(xxh3_64(format!("{}@{founded}", self.address()).as_bytes())));
+            }
+        }
+        Ok(None)
     }
 
     /// Asks for the lists again if a revocation comes first.
@@ -296,12 +346,52 @@ impl Lake {
         Err(Error::Unavailable("others keep revoking grants; try again".to_owned()))
     }
 
-    /// A first grant may start the lake, and so write its marker.
+    /// A first grant may start the lake. One that 0.1.0 started is given its marker here.
     async fn ready_site(&self) -> Result<u64> {
         self.writer().require_writable_lake().await?;
         self.ready().await?;
-        self.site_of_grants().await
+        if let Some(site) = self.site_of_grants().await? {
+            return Ok(site);
+        }
+        self.logs().objects().mark_lake().await?;
+        self.site_of_grants().await?.ok_or_else(|| Error::missing(layout::MARKER))
     }
+}
+
+/// Whether a new table may be granted to its creator, by all that has happened since the create.
+fn check_creator(catalog: &Catalog, table: TableId, user: &Arc<str>) -> Result<()> {
+    let (grants, created) = (&catalog.grants, catalog.named_at(table));
+    let name = catalog.name_of(table).filter(|_| catalog.last_unnamed(table).is_none());
+    let is_revocation = |it: &GrantChange| {
+        matches!(&it.grant, (Grantee::User(from), Privilege::Right(Scope::Table(on), _))
+            if from == user && *on == table && !it.is_granted)
+    };
+    let is_remembered = grants.changes.len() < GRANT_CHANGES_KEPT
+        || grants.changes.front().is_some_and(|it| it.time < created);
+    let why = match name {
+        None => "it has been dropped or renamed since",
+        Some(name) if !grants.of(user).allow(Right::Create, &split(name).0, None) => {
+            "the right to create it has been revoked since"
+        }
+        _ if grants.changes.iter().any(is_revocation) => "a right on it has been revoked since",
+        _ if !is_remembered => "too many grants have changed since",
+        _ => return Ok(()),
+    };
+    Err(invalid(why))
+}
+
+/// Without the grants that were made and revoked at once, and so never stood.
+fn lasting_changes(grants: &Grants) -> Vec<&GrantChange> {
+    let mut lasting = Vec::<&GrantChange>::new();
+    for change in &grants.changes {
+        let mut at_once = lasting.iter().rev().take_while(|it| it.time == change.time);
+        let undoes = |it: &&GrantChange| it.is_granted && it.grant == change.grant;
+        match at_once.position(undoes) {
+            Some(back) => _ = lasting.remove(lasting.len() - 1 - back),
+            None => lasting.push(change),
+        }
+    }
+    lasting
 }
 
 fn check_some(grants: &[Grant]) -> Result<()> {

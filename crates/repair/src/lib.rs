@@ -46,6 +46,7 @@ use serde::Serialize;
 pub use self::dropped::CheckFileOf;
 use self::dropped::{failing_to_verify, undroppable_owner};
 use self::gaps::find_gap;
+pub use self::grants::{PLAN_OUTLASTS_SUSPENSION, is_mending_lake_log};
 use self::plan::Plan;
 use self::rehearsal::Rehearsal;
 

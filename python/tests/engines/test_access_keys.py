@@ -1,21 +1,25 @@
 """Lent keys: what the store lets them do, and engines that have no others."""
 
 import base64
+import contextlib
 import hashlib
+import json
 import re
+import subprocess
 import time
 import urllib.parse
+from collections.abc import Iterator
 
 import pyarrow.parquet as pq
 import pytest
-from conftest import SCHEMA, UPLOADING, ids, rows, wait_until
+from conftest import SCHEMA, UPLOADING, command, ids, rows, wait_until
 from duckdb import Error as DuckDbError
 from gateway import gateway, s3_error
 from pyarrow.fs import S3FileSystem
 from pyiceberg.exceptions import NoSuchTableError
 
 from engines import IS_DUCKDB_1, TOKEN
-from engines.users import Guarded, Json, guarded, on_each_store
+from engines.users import SIGNING_KEY, Guarded, Json, guarded, on_each_store
 
 __all__ = ["guarded"]
 
@@ -202,6 +206,8 @@ def test_keys_reach_an_adopted_tables_own_files_and_no_neighbour(
             lake.import_files("sales.many", f"{root}/old", trust_listing=True)
     assert [guarded.store(None, "PUT", it)[0] for it in within] == [200] * 4
     lake.grant("write", namespaces="sales", users="ada")
+    assert "--lend-folders" in guarded.load("ada", "sales.adopted").text
+    guarded.url = guarded.serve("--lend-folders", f"{root}/old").url
 
     for name, readable in ("sales.adopted", own[0]), ("sales.one", alone):
         keys, _ = lent(guarded, "ada", name)
@@ -237,3 +243,119 @@ def test_no_name_that_a_writer_can_put_stops_or_misleads_cleanup(guarded: Guarde
     wait_until(is_purged)
     assert guarded.store(None, "GET", f"{guarded.uri}/tables/{others}")[1].startswith("PAR1")
     lake.verify()
+
+
+def put_files(guarded: Guarded, uris: list[str]) -> None:
+    with guarded.as_owner():
+        store = S3FileSystem(endpoint_override=guarded.endpoint, region="us-east-1")
+        for uri in uris:
+            pq.write_table(rows(1), uri.removeprefix("s3://"), filesystem=store)
+
+
+def test_keys_name_each_imported_file_and_none_outside_the_allowed_places(guarded: Guarded) -> None:
+    old = f"{guarded.root}/old"
+    own = [f"{old}/{land}/{n}.parquet" for land in ("eu", "us") for n in range(3)]
+    put_files(guarded, own)
+    wait_until(lambda: len(guarded.keys_within(old)) == len(own))
+    with guarded.as_owner():
+        guarded.lake.adopt("sales.old", old, trust_listing=True)
+    guarded.lake.grant("read", tables="sales.old", users="ada")
+    keys, _ = lent(guarded, "ada", "sales.old")
+    later = [f"{old}/eu/9.parquet", f"{old}/hr/0.parquet"]
+    put_files(guarded, later)
+    assert [guarded.store(keys, "GET", it)[0] for it in own + later] == [200] * 6 + [403] * 2
+
+    by_id = keys["client.refresh-credentials-endpoint"].removeprefix("v1/")
+    for flags in [f"{old}/eu"], [f"{old}/eu,{old}/us", "--lend-folders", old]:
+        guarded.url = guarded.serve("--allow-imports", *flags).url
+        for path in by_id, "namespaces/sales/tables/old/credentials":
+            assert "may not read imported files" in guarded.ask("ada", "GET", path).text
+
+
+def test_a_throttled_token_service_leaves_no_saved_change_in_doubt(guarded: Guarded) -> None:
+    guarded.lake.grant("manage", whole_lake=True, users="ada")
+    table, refusals = guarded.pyiceberg("ada").load_table("sales.orders"), [0]
+
+    def throttle(_: str, __: str, forward):
+        refusals[0] -= 1
+        return s3_error(400, "Throttling") if refusals[0] >= 0 else forward()
+
+    with gateway(guarded.endpoint, throttle) as service:
+        guarded.url = guarded.serve(AWS_ENDPOINT_URL_STS=service).url
+        table.catalog, refusals[0] = guarded.pyiceberg("ada"), 1000
+        table.append(rows(3).cast(table.schema().as_arrow()))
+        table.catalog.create_table("sales.new", SCHEMA)
+        assert guarded.load("ada", "sales.new").status_code == 503
+        refusals[0] = 2
+        assert guarded.load("ada", "sales.new").ok
+
+
+@contextlib.contextmanager
+def amazons_rules(guarded: Guarded) -> Iterator[tuple[str, list[Json]]]:
+    """A token service with Amazon's limits, and the policies that it has taken."""
+    policies = []
+
+    def judge(_: str, __: str, forward):
+        form = dict(urllib.parse.parse_qsl(forward.body.decode()))
+        if max(form["Policy"]) > "\xff" or not 900 <= int(form["DurationSeconds"]) <= 3600:
+            return s3_error(400, "ValidationError")
+        policies.append(json.loads(form["Policy"]))
+        return forward()
+
+    with gateway(guarded.endpoint, judge) as service:
+        yield service, policies
+
+
+def test_a_policy_has_kms_through_s3_and_only_letters_that_amazon_takes(guarded: Guarded) -> None:
+    put_files(guarded, [uri := f"{guarded.root}/łódź/a.parquet"])
+    with guarded.as_owner():
+        guarded.lake.import_files("sales.old", [uri])
+    guarded.lake.grant("read", whole_lake=True, users="ada")
+    guarded.lake.grant("write", whole_lake=True, users="bob")
+    guarded.role = "arn:aws:iam::123456789012:role/analysts"
+    with amazons_rules(guarded) as (service, policies):
+        guarded.url = guarded.serve(AWS_ENDPOINT_URL_STS=service).url
+        for user, actions in ("ada", []), ("bob", ["kms:GenerateDataKey"]):
+            keys, _ = lent(guarded, user, "sales.old")
+            assert guarded.store(keys, "GET", urllib.parse.quote(uri, safe=":/"))[0] == 200
+            assert policies[-1]["Statement"][-1] == {
+                "Effect": "Allow",
+                "Action": ["kms:Decrypt", *actions],
+                "Resource": ["*"],
+                "Condition": {"StringLike": {"kms:ViaService": "s3.*"}},
+            }
+
+
+@pytest.mark.parametrize("span", ["5m", "2h"])
+def test_a_span_that_the_token_service_refuses_stops_the_start(guarded: Guarded, span: str) -> None:
+    flags = ["--lend-role", guarded.role, "--lend-for", span, "--listen", "127.0.0.1:0"]
+    with (
+        amazons_rules(guarded) as (service, _),
+        guarded.as_owner(AWS_ENDPOINT_URL_STS=service, LEDGERLINE_SIGNING_KEY=SIGNING_KEY),
+    ):
+        line = [command(), "--lake", guarded.uri, "iceberg", *flags]
+        ended = subprocess.run(line, capture_output=True, text=True, timeout=60)
+    assert ended.returncode != 0 and "--lend-for" in ended.stderr
+
+
+def test_engines_reach_a_bucket_that_the_catalogs_endpoint_names(guarded: Guarded) -> None:
+    guarded.lake.grant("read", whole_lake=True, users="ada")
+    endpoint = f"{guarded.endpoint}/corvid"
+    server = guarded.serve(AWS_ENDPOINT_URL=endpoint, AWS_VIRTUAL_HOSTED_STYLE_REQUEST="true")
+    guarded.url = server.url
+    assert ids(guarded.pyiceberg("ada").load_table("sales.orders").scan()) == [1, 2]
+
+
+def test_no_name_that_a_writer_can_put_keeps_an_erased_row(guarded: Guarded) -> None:
+    table = guarded.lake.create_table("sales.brief", SCHEMA, retention=0, grace=1)
+    table.append(rows(1, 2))
+    [copy] = table.scan().files()
+    guarded.lake.grant("write", tables="sales.brief", users="eve")
+    keys, _ = lent(guarded, "eve", "sales.brief")
+    names = f"{copy.split('/shown/')[0]}/shown/%2B999999-[1-1000]-a-b-c-deletes.parquet"
+    assert guarded.store(keys, "PUT", names)[0] == 200
+    table.delete("id = 2")
+    table.compact(effort="full")
+    wait_until(
+        lambda: (guarded.lake.vacuum(full=True), guarded.store(None, "GET", copy))[1][0] == 404
+    )

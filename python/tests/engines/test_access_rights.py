@@ -101,6 +101,18 @@ def test_a_hidden_table_is_answered_for_as_a_missing_one(guarded: Guarded) -> No
         assert listed(guarded, "eve", f"sales{suffix}") == ["orders"]
 
 
+def test_a_load_at_a_time_does_not_tell_that_a_hidden_table_had_the_name(guarded: Guarded) -> None:
+    then = guarded.lake.table("hr.pay").history()[0].timestamp.isoformat().replace("+00:00", "Z")
+    guarded.lake.rename_table("hr.pay", "hr.secret")
+    answers = set()
+    for name in "pay", "pax":
+        guarded.lake.create_table(f"hr.{name}", SCHEMA)
+        guarded.lake.grant("read", tables=f"hr.{name}", users="eve")
+        answer = guarded.ask("eve", "GET", f"namespaces/hr/tables/{name}@{then}")
+        answers.add((answer.status_code, answer.text.replace(name, "NAME")))
+    assert [status for status, _ in answers] == [404]
+
+
 def test_todays_grants_judge_every_version_under_every_name(guarded: Guarded) -> None:
     lake = guarded.lake
     lake.create_table("sales.leads", SCHEMA).append(rows(7))
@@ -333,3 +345,12 @@ def test_a_create_that_passes_for_a_repeat_grants_nothing(guarded: Guarded) -> N
     create = {"requirements": [{"type": "assert-create"}], "updates": updates}
     answer = guarded.ask("eve", "POST", "namespaces/sales/tables/mine", json=create)
     assert {it.privilege for it in guarded.lake.grants()} == {"write", "create"}, answer.text[:300]
+
+
+def test_history_tells_users_with_long_names_apart(guarded: Guarded) -> None:
+    users = [f"spiffe://corvid.example/{'analytics/' * 9}{it}" for it in ("ada", "bob")]
+    guarded.lake.grant("manage", tables="hr.pay", users=users)
+    for user in users:
+        change = {"requirements": [], "updates": [SET[0] | {"updates": {"by": user}}]}
+        assert guarded.ask(user, "POST", "namespaces/hr/tables/pay", json=change).ok
+    assert [it.user for it in guarded.lake.table("hr.pay").history(limit=2)] == users[::-1]

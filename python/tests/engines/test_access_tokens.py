@@ -80,7 +80,7 @@ def test_a_secret_that_the_issuer_publishes_signs_for_nobody(guarded: Guarded) -
     assert guarded.load("ada", "sales.orders").ok
 
 
-@pytest.mark.parametrize("algorithm", ["RS256", "ES256", "EdDSA"])
+@pytest.mark.parametrize("algorithm", ["RS256", "ES256", "ES512", "EdDSA"])
 def test_a_new_key_serves_at_once_and_the_withdrawn_one_no_more(
     guarded: Guarded, algorithm: str
 ) -> None:
@@ -101,9 +101,24 @@ def test_a_new_key_serves_at_once_and_the_withdrawn_one_no_more(
 def test_a_user_may_be_named_by_a_verified_email(guarded: Guarded) -> None:
     guarded.lake.grant("read", whole_lake=True, users="ada@corvid.example")
     guarded.url = guarded.serve("--oidc-claim", "email").url
-    for is_verified, status in (True, 200), (False, 401):
-        token = guarded.issuer.token("1", email="ada@corvid.example", email_verified=is_verified)
-        assert guarded.call(token, "GET", ORDERS).status_code == status
+    for standard, entras, status in [
+        (True, None, 200),
+        (None, True, 200),
+        (False, None, 401),
+        (None, False, 401),
+        (True, False, 401),
+        (None, None, 401),
+    ]:
+        claims = {"email": "ada@corvid.example", "email_verified": standard, "xms_edov": entras}
+        token = guarded.issuer.token("1", **claims)
+        assert guarded.call(token, "GET", ORDERS).status_code == status, claims
+
+
+def test_a_header_may_hold_any_json_but_no_critical_extension(guarded: Guarded) -> None:
+    guarded.lake.grant("read", whole_lake=True, users="ada")
+    key, claims = guarded.issuer.keys[0], guarded.issuer.claims("ada")
+    for header, status in ({"oiat": 1}, 200), ({"gty": ["code"]}, 200), ({"crit": ["b64"]}, 401):
+        assert guarded.call(key.sign(claims, header), "GET", ORDERS).status_code == status
 
 
 def test_only_a_principal_that_may_act_for_others_is_believed(guarded: Guarded) -> None:

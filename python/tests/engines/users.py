@@ -4,9 +4,11 @@ import base64
 import contextlib
 import json
 import os
+import re
 import secrets
 import subprocess
 import time
+import urllib.parse
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -27,6 +29,10 @@ from engines import TOKEN
 AUDIENCE = "corvid-lake"
 SIGNING_KEY = "this-key-signs-the-tokens-of-the-tests"
 STORES = ["ours", pytest.param("ceph", marks=pytest.mark.ceph)]
+CURVES = {
+    "ES256": (ec.SECP256R1(), hashes.SHA256(), 32),
+    "ES512": (ec.SECP521R1(), hashes.SHA512(), 66),
+}
 Json = dict[str, Any]
 
 
@@ -48,23 +54,26 @@ class Key:
             self.key = rsa.generate_private_key(65537, 2048)
             n = self.key.public_key().public_numbers().n
             self.public |= {"kty": "RSA", "n": base64url(n), "e": base64url(65537)}
-        elif algorithm == "ES256":
-            self.key = ec.generate_private_key(ec.SECP256R1())
+        elif algorithm in CURVES:
+            curve, _, size = CURVES[algorithm]
+            self.key = ec.generate_private_key(curve)
             point = self.key.public_key().public_numbers()
-            x, y = (base64url(it.to_bytes(32)) for it in (point.x, point.y))
-            self.public |= {"kty": "EC", "crv": "P-256", "x": x, "y": y}
+            x, y = (base64url(it.to_bytes(size)) for it in (point.x, point.y))
+            self.public |= {"kty": "EC", "crv": f"P-{curve.key_size}", "x": x, "y": y}
         else:
             self.key = ed25519.Ed25519PrivateKey.generate()
             x = base64url(self.key.public_key().public_bytes_raw())
             self.public |= {"kty": "OKP", "crv": "Ed25519", "x": x}
 
-    def sign(self, claims: Json) -> str:
-        text = f"{base64url({'alg': self.algorithm, 'kid': self.id})}.{base64url(claims)}"
+    def sign(self, claims: Json, header: Json | None = None) -> str:
+        header = {"alg": self.algorithm, "kid": self.id} | (header or {})
+        text = f"{base64url(header)}.{base64url(claims)}"
         if self.algorithm == "RS256":
             signature = self.key.sign(text.encode(), padding.PKCS1v15(), hashes.SHA256())
-        elif self.algorithm == "ES256":
-            der = self.key.sign(text.encode(), ec.ECDSA(hashes.SHA256()))
-            signature = b"".join(it.to_bytes(32) for it in utils.decode_dss_signature(der))
+        elif self.algorithm in CURVES:
+            _, digest, size = CURVES[self.algorithm]
+            der = self.key.sign(text.encode(), ec.ECDSA(digest))
+            signature = b"".join(it.to_bytes(size) for it in utils.decode_dss_signature(der))
         else:
             signature = self.key.sign(text.encode())
         return f"{text}.{base64url(signature)}"
@@ -138,7 +147,8 @@ class Guarded:
     def serve(self, *flags: str, lends: bool = True, uri: str = "", **variables: str) -> Server:
         """Another catalog."""
         flags += ("--oidc-issuer", self.issuer.url, "--oidc-audience", AUDIENCE)
-        flags += ("--audit-log", str(self.audit_log), "--allow-imports", self.root)
+        flags += ("--audit-log", str(self.audit_log))
+        flags += () if "--allow-imports" in flags else ("--allow-imports", self.root)
         flags += ("--lend-role", self.role) if lends else ()
         flags += () if "--listen" in flags else ("--listen", "127.0.0.1:0")
         secret = {"LEDGERLINE_SIGNING_KEY": SIGNING_KEY, "LEDGERLINE_ICEBERG_TOKEN": TOKEN}
@@ -200,6 +210,13 @@ class Guarded:
         url = f"{self.endpoint}/{path.replace('=', '%3D')}{mark}{query}"
         answer = subprocess.run([*curl, url], check=True, capture_output=True).stdout
         return int(answer[-3:]), answer[:-3].decode(errors="replace")
+
+    def keys_within(self, prefix: str) -> list[str]:
+        """The URIs of the objects there."""
+        bucket, prefix = prefix.removeprefix("s3://").split("/", 1)
+        query = f"list-type=2&prefix={urllib.parse.quote(prefix, safe='')}"
+        page = self.store(None, "GET", f"{bucket}?{query}")[1]
+        return [f"s3://{bucket}/{key}" for key in re.findall("<Key>(.*?)</Key>", page)]
 
     def audit(self) -> list[Json]:
         return [json.loads(line) for line in self.audit_log.read_text().splitlines()]

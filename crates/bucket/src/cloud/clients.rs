@@ -160,6 +160,10 @@ pub struct Recipe {
 }
 
 impl Recipe {
+    pub fn is_virtual_hosted(&self) -> bool {
+        is_on(&self.settings, S3Key::VirtualHostedStyleRequest)
+    }
+
     pub fn clients(self: &Arc<Self>, region: &str) -> Result<Vec<Client>> {
         let places = 0..self.endpoints.len().max(1);
         places.map(|place| self.client(region, place)).collect()

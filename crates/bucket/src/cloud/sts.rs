@@ -66,8 +66,10 @@ impl Sts {
 
 impl Cloud {
     pub(super) fn way_in(&self) -> Option<Way> {
-        let region = self.heard.region().unwrap_or(&self.recipe.as_ref()?.region).to_owned();
-        Some(Way { endpoint: self.endpoints().choose("").endpoint.clone(), region })
+        let recipe = self.recipe.as_ref()?;
+        let region = self.heard.region().unwrap_or(&recipe.region).to_owned();
+        let endpoint = self.endpoints().choose("").endpoint.clone();
+        Some(Way { endpoint, names_bucket: recipe.is_virtual_hosted(), region })
     }
 
     /// If one of the store's nodes does not answer, it asks the others.

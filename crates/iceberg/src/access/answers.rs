@@ -8,10 +8,11 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use ledgerline::grants::Right;
 use ledgerline::{Error, Kind, TableId, Version};
 use ledgerline_access::{Imports, Reach, Use, upload_folder};
-use ledgerline_format::layout;
+use ledgerline_format::{Location, layout};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
@@ -71,24 +72,37 @@ impl Catalog {
         let Answer { mut json, table, served, handle } = answer;
         if let Some(served) = &served {
             self.require(Right::Read, table, &name.name).await?;
-            self.caller.deeds.lock().version = Some(served.version());
+            if !self.caller.writes {
+                self.caller.deeds.lock().version = Some(served.version());
+            }
         }
+        let is_saved = self.caller.writes && served.is_some();
+        // The answer to a commit opens no handle, and the protocol gives it no keys.
+        let wants_keys = !is_saved || handle.is_some();
         let handle = handle.filter(|_| Client::of(headers).is_some());
         let token = handle.and_then(|it| self.token_of_handle(it, headers));
         let mut members = Map::new();
+        let mut lent = None;
         if self.lends_to_caller() {
             let purpose =
                 if served.is_none() { Use::Fill } else { self.use_of(table, name).await? };
-            let mut lent = self.lend(table, served.as_ref(), purpose).await?;
+            if purpose != Use::Read {
+                json = self.with_own_folder(&String::from_utf8_lossy(&json)).into();
+            }
+            let loan = wants_keys.then(|| self.lend(table, served.as_ref(), purpose));
+            lent = match OptionFuture::from(loan).await {
+                // An error would leave the create in doubt. The next load lends them, or says why not.
+                Some(Err(_)) if is_saved => None,
+                loan => loan.transpose()?,
+            };
+        }
+        if let Some(mut lent) = lent {
             // Trino renews keys with only what came beside them.
             token.into_iter().for_each(|token| lent.settings["token"] = token.into());
             // Given only one, it would ignore its prefix, and use it only within the table's location.
             lent.prefixes.extend(is_duckdb_1(headers).then(|| location(&self.lake, table)));
             members.insert("storage-credentials".into(), lent.credentials(usize::MAX));
             members.insert("config".into(), lent.settings);
-            if purpose != Use::Read {
-                json = self.with_own_folder(&String::from_utf8_lossy(&json)).into();
-            }
         } else if let Some(token) = token {
             members.insert("config".into(), json!({ "token": token }));
         }
@@ -146,7 +160,13 @@ impl Catalog {
             (Imports::default(), format!("writes={}", purpose != Use::Read));
         if let Some(served) = served.filter(|it| it.has_imports()) {
             let root = served.view().definition().adoption.as_ref().map(|it| it.root.as_str());
-            imports = Imports::new(self.lake.uri(), root, served.imports().await?)?;
+            let (root, files) =
+                (root.and_then(|it| lender.whole_folder(it)), served.imports().await?);
+            // Keys reach nothing that this process may not read itself.
+            for uri in files.iter().chain(&root) {
+                self.lake.source(table, &Location::Imported(uri.clone()))?;
+            }
+            imports = Imports::new(self.lake.uri(), root.as_deref(), files)?;
             renewal += &format!("&version={}", served.version());
         }
         let home = format!("{}{}/", self.lake.uri(), layout::home(table.into()));

@@ -1,5 +1,6 @@
 //! Whose a request is, and the tokens that it is given for its queries and its handles.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::Request;
@@ -23,6 +24,8 @@ pub struct Caller {
     /// None for a shared token, which no grant binds.
     pub(super) user: Option<User>,
     shared_token: Option<&'static str>,
+    /// Whether it asks for a change.
+    pub(super) writes: bool,
     pub(super) deeds: Mutex<Deeds>,
 }
 
@@ -41,11 +44,18 @@ pub struct User {
 pub struct Deeds {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub checks: Vec<Check>,
+    /// Those that the body of a change names.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub names: Vec<String>,
     /// The name that it has given to a table or a view.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub named: Option<String>,
+    /// The one that it was shown, or has made of its one table.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub version: Option<Version>,
+    /// Those that it has made, by the names of their tables.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub versions: BTreeMap<String, Version>,
     /// The id of the key that was lent, by which the store's own log can be joined to this.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lent: Option<String>,
@@ -65,6 +75,13 @@ impl Caller {
     /// None for a shared token.
     pub fn name(&self) -> Option<&str> {
         self.user.as_ref().map(|it| &*it.name)
+    }
+
+    /// The request has made this version of a table.
+    pub fn note_saved(&self, table: &str, version: Version) {
+        let mut deeds = self.deeds.lock();
+        deeds.versions.insert(table.to_owned(), version);
+        deeds.version = (deeds.versions.len() == 1).then_some(version);
     }
 
     pub(super) fn note(&self, right: Right, on: &str, id: Option<TableId>, granted: bool) {
@@ -105,7 +122,7 @@ impl Catalog {
     pub(super) async fn identify(&self, request: &mut Request, writes: bool) -> Result<Caller> {
         Client::split_token(request.headers_mut());
         if let shared_token @ Some(_) = self.access.tokens.admit(request, writes)? {
-            return Ok(Caller { shared_token, ..Caller::default() });
+            return Ok(Caller { shared_token, writes, ..Caller::default() });
         }
         let headers = request.headers_mut();
         let (users, token) =
@@ -131,7 +148,7 @@ impl Catalog {
             session_ends: (claims.query.is_some() || claims.handle.is_some())
                 .then_some(claims.expires),
         };
-        Ok(Caller { user: Some(user), ..Caller::default() })
+        Ok(Caller { user: Some(user), writes, ..Caller::default() })
     }
 
     pub(super) fn user(&self) -> Option<(&Users, &User)> {

@@ -6,16 +6,19 @@ use axum::extract::FromRequestParts;
 use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use ledgerline::grants::Right;
-use ledgerline::{Kind, TableId};
+use ledgerline::{Error, Kind, TableId};
 use ledgerline_access::Use;
 
 use crate::Catalog;
 use crate::client::{Client, Handle};
-use crate::failure::{Failure, Result};
+use crate::failure::{Failure, Result, invalid};
 use crate::names::{NOW, Namespace, TableName, When};
 use crate::namespaces::Listing;
 use crate::properties::Properties;
 use crate::write::protocol::Identifier;
+
+/// How far two clocks that are both right may differ.
+const MOST_LEAD: Duration = Duration::from_secs(4);
 
 /// The catalog as one caller's, until a handler has said what it needs.
 #[derive(Clone)]
@@ -128,6 +131,34 @@ impl Gate {
     async fn to_manage(&self, kind: Kind, name: &str) -> Result<Option<TableId>> {
         let Some(table) = self.0.find(Right::Manage, name, &NOW).await? else { return Ok(None) };
         let head = self.0.lake.logs().lake().recent(Duration::MAX).await?;
-        Ok(head.state.catalog.kind_of(table).require(kind, name).map(|()| Some(table))?)
+        head.state.catalog.kind_of(table).require(kind, name)?;
+        self.0.check_dates_no_other(table, name).await.map(|()| Some(table))
+    }
+}
+
+impl Catalog {
+    /// A drop, a rename or a transaction is dated after its tables, and the whole lake's time follows
+    /// it. So a user may make none with a table whose own writers have dated it in the future.
+    pub async fn check_dates_no_other(&self, table: TableId, name: &str) -> Result<()> {
+        if self.user().is_none() {
+            return Ok(());
+        }
+        let (logs, objects) = (self.lake.logs(), self.lake.logs().objects());
+        let time = match logs.log(table).refresh().await {
+            Ok(head) => {
+                objects.past_fence(table.into(), head.state.time.max(head.state.newest_time()))
+            }
+            // A damaged table is dropped with no part, and so with no date of its own.
+            Err(Error::Corrupt { .. }) => return Ok(()),
+            Err(error) => return Err(error.into()),
+        };
+        let lake = logs.lake().recent(Duration::MAX).await?;
+        if time <= objects.now_or_later().max(lake.state.newest_time()) + MOST_LEAD {
+            return Ok(());
+        }
+        Err(invalid(format!(
+            "{name:?} is dated in the future, and this change would date the whole lake so: wait for \
+             that date, or ask the lake's administrator"
+        )))
     }
 }

@@ -14,47 +14,51 @@ use tokio::time::{Instant, MissedTickBehavior, interval};
 /// It is renewed for this long after its last use.
 const KEPT_FOR: Duration = Duration::from_mins(5);
 
+/// A head, and whether its grants were made or confirmed in this very lake.
+#[derive(Clone)]
+pub struct Leased {
+    pub head: Arc<Head>,
+    pub is_in_force: bool,
+}
+
 pub struct Lease {
     lake: Lake,
     /// With when the look that found it began.
-    head: Mutex<Option<(Arc<Head>, Instant)>>,
+    known: Mutex<Option<(Leased, Instant)>>,
     used: Mutex<Option<Instant>>,
-    /// What this lake was last found to be.
-    site: Mutex<Option<u64>>,
 }
 
 impl Lease {
     pub fn new(lake: Lake) -> Self {
-        Self { lake, head: Mutex::default(), used: Mutex::default(), site: Mutex::default() }
+        Self { lake, known: Mutex::default(), used: Mutex::default() }
     }
 
-    /// None if it has run out.
+    /// None if it has run out, or its grants are suspended.
     pub fn head(&self) -> Option<Arc<Head>> {
         *self.used.lock() = Some(Instant::now());
-        self.head.lock().clone().filter(|(_, began)| began.elapsed() < LEASE).map(|it| it.0)
+        let (leased, began) = self.known.lock().clone()?;
+        (leased.is_in_force && began.elapsed() < LEASE).then_some(leased.head)
     }
 
     /// A head with all that was saved before this call.
-    pub async fn renew(&self) -> Result<Arc<Head>> {
+    pub async fn renew(&self) -> Result<Leased> {
         self.take(self.lake.logs().lake().refresh()).await
     }
 
-    async fn take(&self, read: impl Future<Output = Result<Arc<Head>>>) -> Result<Arc<Head>> {
-        let (began, head) = (Instant::now(), read.await?);
-        let mut known = self.head.lock();
-        known.take_if(|(_, earlier)| *earlier < began);
-        known.get_or_insert_with(|| (head.clone(), began));
-        Ok(head)
-    }
-
-    /// Whether a head's grants were made or confirmed in this very lake.
-    pub async fn is_in_force(&self, head: &Head) -> Result<bool> {
-        let grants = &head.state.catalog.grants;
-        if grants.site.is_some() && grants.site != *self.site.lock() {
-            let site = self.lake.site_of_grants().await?;
-            *self.site.lock() = Some(site);
+    /// Another lake may take this one's address at any time, with the very same log.
+    async fn take(&self, read: impl Future<Output = Result<Arc<Head>>>) -> Result<Leased> {
+        let (began, mut head) = (Instant::now(), read.await?);
+        let site = head.state.catalog.grants.site;
+        let mut is_in_force = self.lake.holds_in_force(&head.state.catalog.grants).await?;
+        if is_in_force && site.is_some() && began.elapsed() >= LEASE {
+            // A repair may have suspended those grants and ended, between the two reads.
+            head = self.lake.logs().lake().refresh().await?;
+            is_in_force = head.state.catalog.grants.site == site;
         }
-        Ok(grants.is_unused() || grants.site.is_some() && grants.site == *self.site.lock())
+        let (leased, mut known) = (Leased { head, is_in_force }, self.known.lock());
+        known.take_if(|(_, earlier)| *earlier < began);
+        known.get_or_insert_with(|| (leased.clone(), began));
+        Ok(leased)
     }
 
     pub async fn keep(&self) {

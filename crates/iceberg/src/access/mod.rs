@@ -9,6 +9,7 @@
 //!
 //! A name may pass to another table at any moment. So whatever is read or changed is judged by its id.
 
+mod admit;
 mod answers;
 mod callers;
 mod gate;
@@ -18,25 +19,19 @@ mod tokens;
 
 use std::sync::Arc;
 
-use axum::extract::Request;
-use axum::http::{Method, Uri};
-use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
-use chrono::{DateTime, SecondsFormat};
-use ledgerline::{Error, Lake, Time};
+use ledgerline::{Error, Lake};
 use ledgerline_access::{Args, AuditLog, Issuer, Lender, Signer};
-use serde_json::{Value, json};
+use tokio::sync::Semaphore;
 
+pub use self::admit::admit;
 pub use self::answers::{Answer, routes};
 pub use self::callers::Caller;
 pub use self::gate::Gate;
 use self::lease::Lease;
 pub use self::tokens::Tokens;
-use crate::failure::{Failure, Refused};
-use crate::{Catalog, settings};
 
-/// A stranger chooses the path.
-const LONGEST_PATH_LOGGED: usize = 1024;
+/// A change outlives its connection, so the limit on those does not bound them.
+const CHANGES_AT_ONCE: u32 = 4096;
 
 /// What a catalog that has users needs for them.
 pub struct Users {
@@ -51,7 +46,9 @@ pub struct Users {
 pub struct Access {
     tokens: Tokens,
     users: Option<Users>,
-    audit: Option<AuditLog>,
+    audit: Option<Arc<AuditLog>>,
+    /// Each change that has begun holds one.
+    changes: Arc<Semaphore>,
 }
 
 impl Access {
@@ -73,17 +70,28 @@ impl Access {
             })
         };
         let users = args.signing_key.as_ref().map(users).transpose()?;
-        Ok(Self {
-            tokens,
-            users,
-            audit: args.audit_log.as_deref().map(AuditLog::open).transpose()?,
-        })
+        let audit = args.audit_log.as_deref().map(AuditLog::open).transpose()?.map(Arc::new);
+        Ok(Self { tokens, users, audit, changes: Semaphore::new(CHANGES_AT_ONCE as usize).into() })
+    }
+
+    /// Fails if the store's token service would refuse every loan for its length.
+    pub async fn check_lender(&self) -> Result<(), Error> {
+        match self.users.as_ref().and_then(|it| it.lender.as_ref()) {
+            Some(lender) => lender.check_lifetime().await,
+            None => Ok(()),
+        }
+    }
+
+    /// Waits for the changes that have begun, whose clients may have hung up.
+    pub async fn finish_changes(&self) {
+        drop(self.changes.acquire_many(CHANGES_AT_ONCE).await);
     }
 
     /// With one shared token, and no users.
     #[cfg(test)]
     pub fn local() -> Self {
-        Self { tokens: Tokens::new(None, None, None).unwrap(), users: None, audit: None }
+        let changes = Semaphore::new(CHANGES_AT_ONCE as usize).into();
+        Self { tokens: Tokens::new(None, None, None).unwrap(), users: None, audit: None, changes }
     }
 
     /// Whether it lends keys.
@@ -98,54 +106,4 @@ impl Access {
             None => std::future::pending().await,
         }
     }
-}
-
-/// Answers a request as its caller's, and logs that. A change is also logged before it begins, since
-/// it may be saved by a server that does not live to answer.
-pub async fn admit(catalog: &Catalog, mut request: Request, next: Next, writes: bool) -> Response {
-    let (method, uri) = (request.method().clone(), request.uri().clone());
-    let log = |caller: Option<&Caller>, response: Option<&Response>| {
-        let Some(log) = &catalog.access.audit else { return Ok(()) };
-        let event = event(catalog.lake.logs().objects().now(), (&method, &uri), caller, response);
-        let unlogged = |error| format!("the audit log cannot be written: {error}");
-        log.write(&event).map_err(|error| Failure::from(Error::Unavailable(unlogged(error))))
-    };
-    let (caller, response) = match catalog.identify(&mut request, writes).await {
-        Ok(caller) => {
-            let caller = Arc::new(caller);
-            request.extensions_mut().insert(Gate::new(catalog.for_caller(caller.clone())));
-            let begin = || {
-                settings::check_writing(request.headers()).and_then(|()| log(Some(&caller), None))
-            };
-            let response = match writes.then(begin) {
-                Some(Err(failure)) => failure.into_response(),
-                _ => next.run(request).await,
-            };
-            (Some(caller), response)
-        }
-        Err(failure) => (None, settings::advise(failure, request.headers()).into_response()),
-    };
-    match log(caller.as_deref(), Some(&response)) {
-        Ok(()) => response,
-        Err(failure) if writes => Failure::Unknown(failure.to_string()).into_response(),
-        Err(failure) => failure.into_response(),
-    }
-}
-
-fn event(
-    now: Time,
-    (method, uri): (&Method, &Uri),
-    caller: Option<&Caller>,
-    response: Option<&Response>,
-) -> Value {
-    let (now, path) = (DateTime::from_timestamp_micros(now.0).unwrap_or_default(), uri.path());
-    let mut event = caller.map_or(json!({}), Caller::account);
-    event["time"] = now.to_rfc3339_opts(SecondsFormat::Micros, true).into();
-    event["method"] = method.as_str().into();
-    event["path"] = path[..path.floor_char_boundary(LONGEST_PATH_LOGGED)].into();
-    event["status"] = response.map(|it| it.status().as_u16()).into();
-    if let Some(Refused(why)) = response.and_then(|it| it.extensions().get()) {
-        event["refused"] = why.as_str().into();
-    }
-    event
 }

@@ -12,6 +12,7 @@ use ledgerline_format::grants::Rights;
 use ledgerline_format::{Catalog as Names, layout};
 
 use super::callers::User;
+use super::lease::Leased;
 use crate::Catalog;
 use crate::failure::{Failure, Result};
 use crate::names::{NOW, When};
@@ -72,11 +73,8 @@ impl<'a> Standing<'a> {
     fn table_named(&self, name: &str, when: &When) -> Option<TableId> {
         match when {
             When::Pinned(pin) => Some(self.names.pins.get(pin)?.tables.get(name)?.0),
-            // Whoever may read today's is told why it has no such version.
-            When::At(target) => {
-                let then = (*when != NOW).then(|| self.names.holder(name, target.time()).ok()?);
-                then.flatten().or_else(|| self.names.names.get(name).copied())
-            }
+            When::At(_) if *when == NOW => self.names.names.get(name).copied(),
+            When::At(target) => self.names.holder(name, target.time()).ok()?,
         }
     }
 }
@@ -100,13 +98,12 @@ impl Catalog {
     ) -> Result<Option<T>> {
         let Some((users, user)) = self.user() else { return Ok(None) };
         if let Some(head) = users.lease.head().filter(|_| trusts_lease)
-            && users.lease.is_in_force(&head).await?
             && let Ok(found) = Standing::new(&head.state.catalog, user).and_then(|it| rule(&it))
         {
             return Ok(Some(found));
         }
-        let head = Box::pin(users.lease.renew()).await?;
-        if !users.lease.is_in_force(&head).await? {
+        let Leased { head, is_in_force } = Box::pin(users.lease.renew()).await?;
+        if !is_in_force {
             return Err(Failure::Forbidden(SUSPENDED.to_owned()));
         }
         rule(&Standing::new(&head.state.catalog, user)?).map(Some)
@@ -180,7 +177,7 @@ impl Catalog {
         let look = async |day| {
             objects.get(&note_of_staging(table, day, user), None, Hedging::Normal).await
         };
-        let (head, new, old) =
+        let (Leased { head, .. }, new, old) =
             futures::try_join!(users.lease.renew(), look(today), look(today - 1))?;
         match new.or(old).filter(|_| user.only.is_none_or(|it| it == table)) {
             Some(note) if !head.state.catalog.knows(table) => self
@@ -211,6 +208,7 @@ impl Catalog {
     /// Lets the user manage what it has just created, unless its namespace's grants do.
     pub async fn grant_to_creator(&self, table: TableId, name: &str) -> Result<()> {
         self.caller.deeds.lock().named = Some(name.to_owned());
+        self.caller.note_saved(name, 0);
         let Some((users, user)) = self.user() else { return Ok(()) };
         let grant = async {
             let has_it = |it: &Standing| Ok(it.rights.allow(Right::Manage, &split(name).0, None));

@@ -106,7 +106,8 @@ impl Catalog {
         let since = loads.map(|it| it.version).fold(first_seen(now, client).await?, Version::min);
         let rows = folder.adopt_as((&theirs, &ours), &uploads).await?.files;
         let rows = self.identified(&wish, &uploads, rows.into())?;
-        table.commit_replacement(since, next, rows).await.map_err(super::save::failure)?;
+        let saved = table.commit_replacement(since, next, rows).await;
+        self.caller.note_saved(table.name(), saved.map_err(super::save::failure)?.version);
         Ok((table.id(), adopt::litter(&uploads)))
     }
 }

@@ -22,6 +22,10 @@ impl Catalog {
     pub(super) async fn save(&self, prepared: &[Prepared]) -> Result<()> {
         let mut edits = Vec::from_iter(prepared.iter().map(|it| it.edit.clone()));
         let first_attempt = edits.clone();
+        if edits.len() > 1 {
+            try_join_all(edits.iter().map(|it| self.check_dates_no_other(it.table, &it.name)))
+                .await?;
+        }
         let mut is_undone = false;
         while !edits.is_empty() {
             let saved = match self.commit(edits.clone(), prepared).await {
@@ -33,6 +37,8 @@ impl Catalog {
                 result => result.map_err(failure)?,
             };
             if !saved.replayed {
+                let made = edits.iter().zip(&saved.marks).filter(|(it, _)| it.change.is_some());
+                made.for_each(|(edit, mark)| self.caller.note_saved(&edit.name, mark.version));
                 return Ok(());
             }
             is_undone = false;

@@ -144,3 +144,62 @@ async fn a_repair_that_loses_a_revocation_suspends_all_grants() {
         assert!(!world.lake().are_grants_suspended().await.unwrap());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_that_finds_no_grant_bars_one_that_is_on_its_way() {
+    let world = World::new(6);
+    let (id, lake) = (world.table("t", &[]).await.id(), world.lake());
+    lake.grant(&reads("bob", "t")).await.unwrap();
+    let seen = lake.logs().lake().refresh().await.unwrap().state.position;
+    let both = [reads("ada", "t"), reads("bob", "t")].concat();
+    assert!(matches!(lake.revoke(&both).await, Err(Error::NotFound(_))));
+    let add = vec![(Grantee::User("ada".into()), Privilege::Right(Scope::Table(id), Right::Read))];
+    let late = GrantEdit::Change { add, remove: Vec::new(), seen, site: None, by: None };
+    let answer = lake.writer().record(LogId::Lake, Action::Grants(late.into())).await.unwrap();
+    assert_eq!(answer, Err(Refusal::Outrun));
+    assert_eq!(listed(&lake).await, [pair("bob", "t")]);
+    assert_eq!(lake.grant_history().await.unwrap().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_creators_grant_undoes_no_revocation_and_minds_no_other() {
+    for since in ["another's revocation", "its own", "a bar", "no right to create", "an undrop"] {
+        let world = World::new(7);
+        let lake = world.lake();
+        let creates = Grant::rights(&[Right::Create], &[On::Lake], &["ada".into()], &[]);
+        lake.grant(&creates).await.unwrap();
+        let id = world.table("t", &[]).await.id();
+        let manages =
+            Grant::rights(&[Right::Manage], &[On::Table("t".into())], &["ada".into()], &[]);
+        match since {
+            "another's revocation" | "its own" => {
+                let grant = if since == "its own" { manages } else { reads("bob", "t") };
+                lake.grant(&grant).await.unwrap();
+                lake.revoke(&grant).await.unwrap();
+            }
+            "a bar" => assert!(lake.revoke(&manages).await.is_err()),
+            "no right to create" => lake.revoke(&creates).await.unwrap(),
+            _ => {
+                lake.drop_table("t").await.unwrap();
+                let dropped = Instant::now();
+                lake.undrop_table("t", None).await.unwrap();
+                assert!(dropped.elapsed() > LEASE, "a catalog may go by the table's old grants");
+            }
+        }
+        let is_granted = world.lake().grant_to_creator(id, "ada".into()).await.is_ok();
+        assert_eq!(is_granted, since == "another's revocation", "{since}");
+        assert_eq!(listed(&lake).await.contains(&pair("ada", "t")), is_granted, "{since}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lake_with_no_marker_gets_one_by_which_its_copies_are_told() {
+    let world = World::new(8);
+    world.table("t", &[]).await;
+    let lose_marker = async || world.bucket.delete(&[layout::MARKER.to_owned()]).await.unwrap();
+    lose_marker().await;
+    world.lake().grant(&reads("ada", "t")).await.unwrap();
+    assert!(!world.lake().are_grants_suspended().await.unwrap());
+    lose_marker().await;
+    assert!(world.lake().are_grants_suspended().await.unwrap());
+}

@@ -28,14 +28,17 @@ enum Effect {
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase", deny_unknown_fields)]
 struct Condition {
-    string_like: Prefix,
+    string_like: Key,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Prefix {
+enum Key {
     #[serde(rename = "s3:prefix")]
-    patterns: Patterns,
+    Prefix(Patterns),
+    /// No request to a store has it.
+    #[serde(rename = "kms:ViaService")]
+    Service(serde::de::IgnoredAny),
 }
 
 #[derive(Deserialize)]
@@ -60,8 +63,10 @@ impl Policy {
         let resource = format!("arn:aws:s3:::{path}");
         let has = |effect| {
             self.statement.iter().any(|it| {
-                let meets =
-                    |it: &Condition| prefix.is_some_and(|p| it.string_like.patterns.cover(p));
+                let meets = |it: &Condition| match &it.string_like {
+                    Key::Prefix(patterns) => prefix.is_some_and(|it| patterns.cover(it)),
+                    Key::Service(_) => false,
+                };
                 it.effect == effect
                     && it.action.cover(action)
                     && it.resource.cover(&resource)
