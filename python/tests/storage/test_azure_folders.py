@@ -13,7 +13,7 @@ from gateway import gateway, s3_error
 
 @contextlib.contextmanager
 def hierarchical_account():
-    """The endpoint of the container `c`, in which a folder can be got, and is listed before `a-1`."""
+    """The endpoint of the container `c`. A folder can be got, and is listed before `a-1`."""
     blobs, folders, lock = {}, set(), threading.Lock()
 
     def order(key):
