@@ -14,7 +14,7 @@ use crate::sweep::{Kind, Sweep};
 impl Sweep<'_> {
     /// Deletes Iceberg metadata from before yesterday, which no catalog hands out any more, unless an
     /// engine's write may still rest on it: one within its grace, of a version that is retained.
-    /// Also deletes the exports whose pins are gone, and gives the copies. The same listing finds both.
+    /// Also deletes the exports whose pins are gone, and gives the copies.
     ///
     /// `began` is from before the definition was read, since no fence checks that it is still in force.
     pub async fn delete_old_cache(
@@ -28,7 +28,11 @@ impl Sweep<'_> {
         let kept = layout::cache(table, layout::cache_day(needed_since));
         let mut listing = Listing::all(table.into(), layout::CACHE).before(kept);
         let (mut copies, mut exported) = (Vec::new(), Vec::new());
-        while let Some(page) = listing.next(self.objects).await? {
+        let exports = Listing::all(table.into(), layout::EXPORTS).rest(self.objects);
+        let (mut next, exports) = futures::try_join!(listing.next(self.objects), exports)?;
+        let of_pin = |it: Listed| Some((layout::exported_by(table, &it.key)?, (it.key, it.bytes)));
+        exported.extend(exports.into_iter().filter_map(of_pin));
+        while let Some(page) = next {
             let mut old = Vec::new();
             for found in page {
                 if let Some(file) = layout::copied_file(table, &found.key) {
@@ -40,6 +44,7 @@ impl Sweep<'_> {
                 }
             }
             self.delete(Kind::Metadata, old).await?;
+            next = listing.next(self.objects).await?;
         }
         if !exported.is_empty() {
             // An export is written after its pin, so only a head from after the listing can judge it.

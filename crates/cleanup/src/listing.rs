@@ -67,13 +67,18 @@ impl Listing {
         Self { folder, is_done: names.is_empty(), names: Some(names), after, end: None }
     }
 
-    /// All the keys that are left.
-    pub async fn keys(mut self, objects: &Objects) -> Result<BTreeSet<String>> {
-        let mut keys = BTreeSet::new();
+    /// All the objects that are left.
+    pub async fn rest(mut self, objects: &Objects) -> Result<Vec<Listed>> {
+        let mut all = Vec::new();
         while let Some(page) = self.next(objects).await? {
-            keys.extend(page.into_iter().map(|it| it.key));
+            all.extend(page);
         }
-        Ok(keys)
+        Ok(all)
+    }
+
+    /// All the keys that are left.
+    pub async fn keys(self, objects: &Objects) -> Result<BTreeSet<String>> {
+        Ok(self.rest(objects).await?.into_iter().map(|it| it.key).collect())
     }
 
     /// The next page, which may be empty. None at the end.

@@ -233,18 +233,22 @@ pub fn copied_file(table: TableId, key: &str) -> Option<FileId> {
     key.starts_with(&copies_of(table, file)).then_some(file)
 }
 
-/// The folder in [`CACHE`] of the exports. It too sorts before every day's.
-const EXPORTS: &str = "0-exports/";
+/// The folder of the exports, within a table's home. No release before 0.4.0 lists it.
+pub const EXPORTS: &str = "exports/";
+/// The folder in [`CACHE`] where 0.4.0 put them. It too sorts before every day's.
+const CACHED_EXPORTS: &str = "0-exports/";
 
 /// The folder of the export that a pin holds, with a trailing slash.
 pub fn export(table: TableId, pin: u64) -> String {
-    format!("{}/{CACHE}{EXPORTS}{pin:016x}/", home(table.into()))
+    format!("{}/{EXPORTS}{pin:016x}/", home(table.into()))
 }
 
-/// The pin in whose [`export`] `key` lies.
+/// The pin in whose export `key` lies.
 pub fn exported_by(table: TableId, key: &str) -> Option<u64> {
-    let pin = u64::from_str_radix(key.split('/').nth(4)?, 16).ok()?;
-    key.starts_with(&export(table, pin)).then_some(pin)
+    let path = key.strip_prefix(&home(table.into()))?.strip_prefix('/')?;
+    let cached = || path.strip_prefix(CACHE)?.strip_prefix(CACHED_EXPORTS);
+    let (pin, _) = path.strip_prefix(EXPORTS).or_else(cached)?.split_once('/')?;
+    u64::from_str_radix(pin, 16).ok()
 }
 
 /// The folder, within a table's home, to which engines upload.

@@ -53,7 +53,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::access::{Access, Caller, Tokens};
 use crate::mirror::Mirrors;
-pub use crate::mirror::export::{Exported, export};
+pub use crate::mirror::export::{Exported, ExportedFiles, export};
 
 /// How to run the catalog.
 #[derive(Clone, clap::Args)]

@@ -10,6 +10,7 @@ import duckdb
 import duckdb_extensions
 import ledgerline as ll
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from conftest import SCHEMA, UPLOADING, command, rows, run_json, wait_until
 from pyiceberg.catalog.sql import SqlCatalog
@@ -62,7 +63,7 @@ def changes(table):
 
 
 def exported_files(folder):
-    return [path for path in Path(folder).glob("tables/*/iceberg/0-exports/**/*") if path.is_file()]
+    return [path for path in Path(folder).glob("tables/*/exports/**/*") if path.is_file()]
 
 
 @pytest.mark.parametrize(
@@ -70,18 +71,21 @@ def exported_files(folder):
     [{}, {"partition_by": ["bucket(3, depot)"]}, {"properties": UPLOADING}],
     ids=["carried files", "buckets", "own files"],
 )
-def test_duckdb_and_pyiceberg_read_each_export_after_all_later_changes(catalog, options):
+@pytest.mark.parametrize("flags", [[], ["--in-place"]], ids=["copied", "in place"])
+def test_duckdb_and_pyiceberg_read_each_export_after_all_later_changes(catalog, options, flags):
     table = catalog.lake.create_table("t", SCHEMA, key=["id"], **options)
-    made = [(it, export(catalog.uri, f"e{n}")["t"]) for n, it in enumerate(changes(table))]
+    made = [(it, export(catalog.uri, f"e{n}", *flags)["t"]) for n, it in enumerate(changes(table))]
     for expected, exported in made:
         assert read(exported, catalog=catalog) == expected
         at_bern = [row for row in expected if row["depot"] == "bern"]
         assert read(exported, "depot = 'bern'", catalog) == at_bern
 
 
-def test_duckdb_reads_an_export_of_imported_files(catalog):
+@pytest.mark.parametrize("flags", [[], ["--in-place"]], ids=["copied", "in place"])
+def test_duckdb_reads_an_export_of_imported_files(catalog, flags):
+    flags = [*flags, "--allow-imports", f"{catalog.uri}-t"]
     for number, expected in enumerate(catalog.import_and_alter("t")):
-        exported = export(catalog.uri, f"e{number}", "--allow-imports", f"{catalog.uri}-t")["t"]
+        exported = export(catalog.uri, f"e{number}", *flags)["t"]
         assert read(exported, catalog=catalog) == expected
 
 
@@ -147,7 +151,7 @@ def test_a_paused_exporter_leaves_alone_another_export_that_has_taken_its_name(c
 
     def overtake(method, path, forward):
         with turn:
-            if method == "PUT" and "/0-exports/" in path and not later:
+            if method == "PUT" and "/exports/" in path and not later:
                 catalog.lake.unpin("nightly")
                 table.append(rows(2))
                 later.append(export(catalog.uri, "nightly")["t"])
@@ -175,6 +179,48 @@ def test_another_catalog_takes_it_over_and_writes_on(lake, folder, table, tmp_pa
     moved.append(rows(50).cast(moved.schema().as_arrow()))
     assert by_id(moved.scan().to_arrow()) == expected + by_id(rows(50))
     assert by_id(ll.open(folder).table("shipments").scan().to_arrow()) == expected
+
+
+@pytest.mark.parametrize("origin", ["carried", "own", "adopted"])
+def test_a_purge_in_another_catalog_takes_only_the_export(lake, folder, tmp_path, origin):
+    source = tmp_path / "source"
+    source.mkdir()
+    if origin == "adopted":
+        pq.write_table(rows(1, 2, 3), source / "0.parquet")
+        lake.adopt("t", str(source))
+    else:
+        properties = UPLOADING if origin == "own" else {}
+        lake.create_table("t", SCHEMA, properties=properties).append(rows(1, 2, 3))
+    lake.table("t").delete("id = 2")
+    exported = export(folder, "audit", "--allow-imports", source)["t"]
+    assert read(exported) == by_id(rows(1, 3))
+    before = {path for path in tmp_path.rglob("*") if path.is_file()}
+
+    other = SqlCatalog("other", uri=f"sqlite:///{tmp_path}/other.db")
+    other.create_namespace("db")
+    other.register_table("db.t", exported["metadata"])
+    other.purge_table("db.t")
+    gone = [str(path) for path in before if not path.exists()]
+    assert gone and all("/exports/" in path for path in gone)
+    again = ll.open(folder, allow_imports=[str(source)])
+    assert by_id(again.table("t").scan().to_arrow()) == by_id(rows(1, 3))
+
+
+def test_a_damaged_file_is_not_copied(lake, folder):
+    lake.create_table("t", SCHEMA, properties=UPLOADING).append(rows(1, 2, 3))
+    [file] = Path(folder).glob("tables/*/data/*/*.parquet")
+    content = bytearray(file.read_bytes())
+    content[40] ^= 0xFF
+    file.write_bytes(content)
+    code, said = refusal(folder, "audit")
+    assert code != 0 and file.name in said and lake.pins() == []
+
+
+def test_members_that_duckdb_would_take_for_one_are_refused(lake, folder):
+    events = pa.Table.from_pylist([{"event": {"t": 1_700_000_000, "T": 21}}])
+    lake.create_table("events", events.schema).append(events)
+    code, said = refusal(folder, "audit")
+    assert code == 10 and "events: DuckDB cannot tell" in said and lake.pins() == []
 
 
 @pytest.mark.engines

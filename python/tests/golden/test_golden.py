@@ -55,6 +55,14 @@ def test_engines_read_the_released_lake(released):
         catalog.check("imported", released.table("imported").scan(where="id < 4"), "id < 4")
 
 
+def test_an_export_is_refused_before_the_upgrade_and_lies_where_no_older_cleaner_lists(released):
+    arguments = "--lake", URI, "export", "opening", "--pinned"
+    refused = subprocess.run([command(), *arguments], capture_output=True, text=True)
+    assert refused.returncode != 0 and "upgrade" in refused.stderr
+    released.upgrade()
+    assert "/iceberg/" not in run_json(*arguments)["tables"]["trimmed"]["location"]
+
+
 def write_and_clean(lake):
     """Changes a row of each table, and then cleans as hard as can be. No other row may change."""
     tables, expected = [lake.table(name) for name in lake.tables()], []

@@ -1,6 +1,7 @@
 //! A snapshot as Iceberg tables that need no server.
 
 use ledgerline::Error;
+use ledgerline_iceberg::ExportedFiles;
 use serde_json::json;
 
 use super::pins::{self, Pin};
@@ -16,6 +17,9 @@ pub struct Export {
     /// Export the pin that has this name already.
     #[arg(long, conflicts_with_all = ["tables", "ttl", "as_of"])]
     pinned: bool,
+    /// Copy no large file, and name the lake's own. Another catalog that purges the export then deletes them.
+    #[arg(long)]
+    in_place: bool,
 }
 
 impl Export {
@@ -33,7 +37,8 @@ impl Export {
                 error => error,
             })?,
         };
-        let tables = match ledgerline_iceberg::export(lake, &pin).await {
+        let files = if self.in_place { ExportedFiles::InPlace } else { ExportedFiles::Copied };
+        let tables = match ledgerline_iceberg::export(lake, &pin, files).await {
             Ok(tables) => tables,
             Err(error) if self.pinned => return Err(error.into()),
             Err(error) => {

@@ -116,6 +116,11 @@ async fn copy_if_needed(view: &TableView, live: &LiveFile) -> Result<Option<(Fil
     Ok(copy?.map(|copy| (live.id, copy)))
 }
 
+/// Waits until a file of this length may be held in memory.
+pub async fn room_for(bytes: u64) -> impl Sized {
+    ROOM.acquire_many((bytes >> 20).clamp(4, MOST_MEBIBYTES.into()) as u32).await
+}
+
 /// A file in a portable form gets one only if its floats call for it.
 async fn find_or_make(
     view: TableView,
@@ -126,8 +131,7 @@ async fn find_or_make(
     if let Some(found) = find(&view, &live, is_portable).await? {
         return Ok(outcome(found));
     }
-    let mebibytes = (live.file.bytes >> 20).clamp(4, MOST_MEBIBYTES.into());
-    let _room = ROOM.acquire_many(mebibytes as u32).await;
+    let _room = room_for(live.file.bytes).await;
     // Another load may have made it during the wait.
     if let Some(found) = find(&view, &live, is_portable).await? {
         return Ok(outcome(found));

@@ -42,8 +42,9 @@ pub enum Lineage<'a> {
     Unknown,
     /// The same, for a version that was named, through which nobody writes.
     Fixed,
-    /// The same, with all its files in this folder, which outlasts the day.
-    Exported(&'a str),
+    /// The same, with all its files in this folder, which outlasts the day, and perhaps a folder for
+    /// copies of the data files.
+    Exported(&'a str, Option<&'a str>),
     /// The last few of an earlier [brief](super::brief) mirror, if there is one.
     Briefly(Option<&'a Served>),
     /// None, but it reuses the files of a brief mirror of any version that has the same definition.
@@ -60,7 +61,7 @@ impl Lineage<'_> {
             Self::After(_) | Self::FromCreation | Self::Unknown => {
                 BesideNulls::for_spark(definition)
             }
-            Self::Fixed | Self::Exported(_) | Self::Briefly(_) | Self::Beside(_) => {
+            Self::Fixed | Self::Exported(..) | Self::Briefly(_) | Self::Beside(_) => {
                 BesideNulls::All
             }
         }
@@ -129,7 +130,7 @@ pub async fn mirror(
         Lineage::FromCreation
         | Lineage::Unknown
         | Lineage::Fixed
-        | Lineage::Exported(_)
+        | Lineage::Exported(..)
         | Lineage::Briefly(None) => (None, Arc::default()),
     };
     let span = Span { table: view.table().id(), after: old.version, through: view.version() };
@@ -149,16 +150,19 @@ pub async fn mirror(
         carries_over && old.names_shown_keys && then.is_some_and(|then| keeps_forms(then, now));
     let uploads = Uploads::new(view.table().lake().logs().objects().clone());
     let folder = match lineage {
-        Lineage::Exported(folder) => folder.to_owned(),
+        Lineage::Exported(folder, _) => folder.to_owned(),
         _ => layout::cache(view.table().id(), day),
     };
     let finder =
         Finder { view, day, folder: &folder, uploads: &uploads, is_rewritten: !lineage.is_brief() };
-    let (Forms { copies, bundles }, dead, was_dead) = try_join!(
+    let (Forms { mut copies, bundles }, dead, was_dead) = try_join!(
         finder.find(needs_the_same.then_some((&*old, &had)), &files, &mut appends),
         dead_rows(Some(view)),
         dead_rows(before)
     )?;
+    if let Lineage::Exported(_, Some(data)) = lineage {
+        super::export::copy_files(view, data, &mut copies, &bundles).await?;
+    }
     let live = bundles::ids_shown(files.clone(), &bundles);
     let was_live = bundles::ids_shown(had.clone(), &old.bundles);
     // A file that is shown at another path has been replaced, as if by a compaction.
@@ -223,7 +227,7 @@ pub async fn mirror(
     next.copies.retain(|id, _| live.contains(*id));
     next.bundles.retain(|id, _| live.contains(*id));
     next.chunks.sort_unstable_by_key(|chunk| *chunk.files.start());
-    if let Lineage::Exported(_) = lineage {
+    if let Lineage::Exported(..) = lineage {
         return builder.finish_alone(next).await;
     } else if builder.is_brief {
         return builder.finish_briefly(next, appends).await;
