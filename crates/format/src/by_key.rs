@@ -134,6 +134,16 @@ pub struct ByKey {
     pub revision: u32,
 }
 
+impl crate::Change {
+    /// How many keys of a change by key its record holds itself, and not in files.
+    pub fn keys_within(&self) -> usize {
+        self.by_key
+            .as_ref()
+            .filter(|it| it.keys.files().is_empty())
+            .map_or(0, |it| it.count as usize)
+    }
+}
+
 impl ByKey {
     /// For keys that have yet to be moved to a file, if they are many.
     pub fn new(keys: KeyHashes, revision: u32) -> Self {

@@ -434,7 +434,7 @@ fn twin(name: FileName) -> FileName {
 }
 
 /// A commit's place by each of the three ways to look for it. All rise together.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Mark {
     /// Its version.
     pub version: Version,

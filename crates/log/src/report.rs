@@ -1,7 +1,7 @@
 //! A confirmed head on its way to another process, with its verdicts applied.
 //!
 //! Most of it is in *sections* that never change: what the newest checkpoint's root says, and batches of
-//! the commits after it. So each is encoded once, and a relay that passes reports on is sent each once.
+//! the commits after it. So each is encoded once, and whoever holds one is not sent it again.
 
 use std::sync::Arc;
 
@@ -20,7 +20,8 @@ const BATCH: Version = 256;
 /// No report is made of more commits than this, or of more files than this beyond one for each commit.
 const MOST_COMMITS: usize = 65_536;
 const MOST_MORE_FILES: usize = 16_384;
-const MOST_BYTES: usize = 4 << 20;
+/// Nor of more keys, which is 64 times as many as call for a checkpoint.
+const MOST_KEYS: usize = 8 << 20;
 /// So many names fit in a call.
 const MOST_NAMED: usize = 64;
 
@@ -37,7 +38,7 @@ pub struct Report {
 }
 
 /// Tells a section from every other of its table.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Section {
     /// By its checkpoint's root.
@@ -82,9 +83,26 @@ impl Report {
         self
     }
 
+    /// Leaves out and gives the sections that would make it longer than this, the oldest first.
+    pub fn shorten(&mut self, most_bytes: usize) -> Vec<(Section, Content)> {
+        let mut bytes = self.bytes();
+        let present = self.sections.iter_mut().filter(|(_, content)| !content.0.is_empty());
+        let taken = present.map_while(|(name, content)| {
+            (bytes > most_bytes).then_some(())?;
+            bytes -= content.0.len();
+            Some((*name, Content(std::mem::take(&mut content.0))))
+        });
+        taken.collect()
+    }
+
+    /// The sections that were left out, each with the place for its content.
+    pub fn gaps(&mut self) -> impl Iterator<Item = &mut (Section, Content)> {
+        self.sections.iter_mut().filter(|(_, content)| content.0.is_empty())
+    }
+
     /// Takes the sections that were [left out](Self::without) from an earlier report, if it has them.
     pub fn filled_from(mut self, earlier: Option<&Self>) -> Option<Self> {
-        for (name, content) in self.sections.iter_mut().filter(|(_, it)| it.0.is_empty()) {
+        for (name, content) in self.gaps() {
             *content = earlier?.section(*name)?;
         }
         Some(self)
@@ -136,14 +154,13 @@ impl Log {
         };
         let mut outline = Outline { state: state.abridged(), noted: head.state.table.mark };
         outline.state.queue = sketch(&state).collect();
-        let report = sections.map(|sections| Report {
+        Ok(sections.map(|sections| Report {
             outline: Content(codec::encode(&outline)),
             covered: state.checkpoints.newest().map(|newest| newest.mark),
             floors: head.floors.count,
             last_floor: head.floors.last,
             sections,
-        });
-        Ok(report.filter(|report| report.bytes() <= MOST_BYTES))
+        }))
     }
 
     async fn sections(
@@ -164,10 +181,7 @@ impl Log {
         if commits.len() > MOST_COMMITS || more_files.sum::<usize>() >= MOST_MORE_FILES {
             return Ok(None);
         }
-        // No packing shortens hashes, so a flood of them is too long before any is encoded.
-        let keys = commits.iter().filter_map(|it| it.change.by_key.as_ref());
-        let inline = keys.filter(|it| it.keys.files().is_empty()).map(|it| it.count as usize);
-        if inline.fold(0, usize::saturating_add) > MOST_BYTES / size_of::<u128>() {
+        if commits.iter().map(|it| it.change.keys_within()).sum::<usize>() > MOST_KEYS {
             return Ok(None);
         }
         let section = |name: Section, encode: &dyn Fn() -> Bytes| {

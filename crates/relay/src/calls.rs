@@ -66,11 +66,22 @@ impl Call {
 }
 
 impl Relays {
-    /// A relay's reply, or None once it is suspect.
-    ///
-    /// If it is full, the call is sent again at the time that it names, if it can wait. This process's
-    /// other calls wait for that time too, unsent.
+    /// A relay's reply, or None once it is suspect or turns out to serve another lake.
     pub(super) async fn call(
+        self: &Arc<Self>,
+        relay: &Member,
+        call: &Call,
+        delivery: &Delivery,
+    ) -> Option<Reply> {
+        (call.only_asks() || self.check_site().await).then_some(())?;
+        let reply = self.call_unchecked(relay, call, delivery).await;
+        let is_trusted = !call.only_asks() || call.only_prepares() || self.check_site().await;
+        reply.filter(|_| is_trusted)
+    }
+
+    /// If the relay is full, the call is sent again at the time that it names, if it can wait. This process's
+    /// other calls wait for that time too, unsent.
+    async fn call_unchecked(
         self: &Arc<Self>,
         relay: &Member,
         call: &Call,

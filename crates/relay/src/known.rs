@@ -19,6 +19,7 @@ use super::fallback::Fallback;
 use super::news::Informants;
 use super::rights::{Claims, Intent, Nonce};
 use super::roster::Roster;
+use super::site::{OwnSite, Site};
 use super::trials::Trials;
 use super::{Call, Member, Network, News};
 
@@ -43,6 +44,7 @@ pub(crate) struct Relays {
     pub(super) informants: Mutex<Informants>,
     pub(super) trials: Trials,
     pub(super) claims: Claims,
+    pub(super) site: OwnSite,
     /// Held while reading the roster.
     reading: tokio::sync::Mutex<()>,
 }
@@ -62,6 +64,8 @@ struct Known {
     roster: Roster,
     read_at: Option<Instant>,
     is_rereading: bool,
+    /// Whether the roster was copied from another lake.
+    is_foreign: bool,
     /// Those that failed to answer, and have not answered a ping since, and when they failed.
     suspects: BTreeMap<Member, Instant>,
     fallback: Fallback,
@@ -73,7 +77,10 @@ struct Known {
 
 impl Known {
     fn trusted(&self) -> impl Iterator<Item = &Member> {
-        self.roster.relays.iter().filter(|member| !self.suspects.contains_key(member))
+        self.roster
+            .relays
+            .iter()
+            .filter(|member| !self.is_foreign && !self.suspects.contains_key(member))
     }
 
     /// Those of them that serve this process's lake.
@@ -91,6 +98,7 @@ impl Relays {
         Arc::new(Self {
             trials,
             claims: Claims::new(objects.clone()),
+            site: OwnSite::default(),
             objects,
             network,
             me,
@@ -121,6 +129,14 @@ impl Relays {
         let _alone = self.reading.lock().await;
         let is_new = self.known.lock().read_at.is_some_and(|at| at > sent);
         is_new || self.read_roster().await.is_ok()
+    }
+
+    pub(super) fn listed_site(&self) -> Option<Site> {
+        self.known.lock().roster.site
+    }
+
+    pub(super) fn set_foreign(&self, is_foreign: bool) {
+        self.known.lock().is_foreign = is_foreign;
     }
 
     pub(super) fn shun(&self, relay: &Member, until: Instant) {
@@ -202,6 +218,7 @@ impl Relays {
             let _ = self.read_roster().await;
             self.known.lock().read_at = Some(Instant::now());
             self.recall_suspects();
+            self.check_site_soon();
         }
     }
 
@@ -312,7 +329,7 @@ impl Relays {
         known.suspects.retain(|suspect, _| roster.relays.contains(suspect));
         known.shunned.retain(|relay, _| roster.relays.contains(relay));
         known.contacts.retain(|relay, _| roster.relays.contains(relay));
-        known.read_at = Some(Instant::now());
+        (known.read_at, known.is_foreign) = (Some(Instant::now()), false);
         if std::mem::replace(&mut known.roster, roster.clone()).relays != roster.relays {
             self.changed.notify_waiters();
         }

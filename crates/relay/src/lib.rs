@@ -31,6 +31,7 @@ mod roster;
 mod route;
 mod server;
 mod sharing;
+mod site;
 mod staging;
 mod trials;
 mod warm;

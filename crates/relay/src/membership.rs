@@ -14,6 +14,7 @@ use super::admission::THRIFT;
 use super::pacer::Pacer;
 use super::roster::Roster;
 use super::{Health, LONG_QUEUE, Member, News, Relay, Stall};
+use crate::site::Site;
 
 const HEARTBEAT: Duration = Duration::from_millis(300);
 /// A peer that has answered no ping for this long is struck from the roster.
@@ -203,7 +204,7 @@ impl Relay {
     async fn heartbeat(&self) -> Result<()> {
         let objects = self.writer().objects();
         objects.prepare_to_write().await?;
-        let mut listed = self.relays.read_roster().await?;
+        let (mut listed, site) = self.read_own_roster().await?;
         self.check_alone_at_address(&listed).await?;
         if !self.membership.record.lock().note(listed.relays.contains(&self.me)) {
             return Ok(());
@@ -213,7 +214,7 @@ impl Relay {
             return Ok(());
         }
         if !listed.relays.contains(&self.me) && self.prepare_to_join().await {
-            listed = self.relays.read_roster().await?;
+            listed = self.read_own_roster().await?.0;
         }
         // If nothing has reached this relay, the fault may be in its own network.
         let may_strike = self.membership.was_reached.load(Relaxed);
@@ -229,7 +230,7 @@ impl Relay {
         // Every first call needs the lake's names.
         self.reads.open_soon(LogId::Lake);
         let nonces = self.rights.nonces.renew(&listed.nonces, rank, objects.env());
-        let roster = Roster { relays, nonces };
+        let roster = Roster { relays, nonces, site };
         if roster != listed {
             roster.write(objects).await?;
             self.relays.read_roster().await?;
@@ -239,6 +240,15 @@ impl Relay {
             self.membership.has_joined.notify_one();
         }
         Ok(())
+    }
+
+    /// The roster, which is empty if it was copied from another lake, and this lake's site.
+    async fn read_own_roster(&self) -> Result<(Roster, Option<Site>)> {
+        let listed = self.relays.read_roster().await?;
+        let site = self.relays.site_to_list(listed.site).await?;
+        let is_foreign = listed.site.is_some() && listed.site != site;
+        self.relays.set_foreign(is_foreign);
+        Ok((if is_foreign { Roster::default() } else { listed }, site))
     }
 
     /// An entry with this address and another key is that of an earlier start, unless it answers.

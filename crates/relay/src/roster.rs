@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::rights::Nonce;
+use crate::site::Site;
 
 /// A relay.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -41,6 +42,9 @@ pub(super) struct Roster {
     /// What callers must show beside their vouchers, the newest last.
     #[serde(default)]
     pub nonces: Vec<Nonce>,
+    /// Which lake they serve. A copy of the lake has this roster too, and another site.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site: Option<Site>,
 }
 
 codec::kinds!(b'L' => Roster [2..=2]);

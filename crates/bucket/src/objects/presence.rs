@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use ledgerline_format::{Error, LogId, Result, layout};
+use ledgerline_format::backup::round_key;
+use ledgerline_format::{Error, LogId, Result, Time, layout};
 
 use super::{Hedging, Objects};
 
@@ -49,6 +50,17 @@ impl Objects {
         };
         // Boxed because every write holds this future.
         Box::pin(self.in_time(look)).await
+    }
+
+    /// The store's date on the lake's first object, which no copy of the lake shares. A lake that began
+    /// as a backup has a first round and no marker, and one that 0.1.0 started may have neither.
+    pub async fn founded(&self) -> Result<Option<Time>> {
+        for key in [layout::MARKER.to_owned(), round_key(0)] {
+            if let Some(first) = self.get(&key, None, Hedging::Prompt).await? {
+                return Ok(Some(first.modified));
+            }
+        }
+        Ok(None)
     }
 
     pub(super) fn note_found(&self, key: &str) {

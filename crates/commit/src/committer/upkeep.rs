@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_format::{Position, Record, Segment};
+use ledgerline_format::{Action, Position, Record, Segment};
 use ledgerline_log::{Head, Log};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
@@ -40,8 +40,11 @@ impl Upkeep {
         let lag = checkpoint_lag(tip);
         // Only at every few positions, so that racing committers seldom write the same checkpoint.
         self.is_checkpoint_due |= lag >= every && lag.is_multiple_of(every.div_ceil(4));
-        // A giant commit counts from its own record, or from the note that lets it out of the queue.
-        let may_add_many = |record| is_giant(record) || matches!(record, Record::Note(_));
+        // A commit counts from its own record, or from the note that lets it out of the queue.
+        let may_add_many = |record: &Record| match record {
+            Record::Accepted { action: Action::Change(it), .. } if it.keys_within() > 0 => true,
+            _ => is_giant(record) || matches!(record, Record::Note(_)),
+        };
         self.is_checkpoint_due |= segment.records.iter().any(may_add_many) && tip.is_heavy();
         // A process that has checkpointed before is not one of those that end too soon.
         if self.is_checkpoint_due

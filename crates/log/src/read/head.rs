@@ -9,8 +9,8 @@ use futures::future::{BoxFuture, try_join_all};
 use futures::stream::{FuturesOrdered, StreamExt};
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{
-    Bookmark, Checkpoint, Error, Floor, Hint, Link, Position, Result, SCRUB_AGE, Segment, State,
-    Tail, Time, Trail, layout,
+    Bookmark, Change, Checkpoint, Error, Floor, Hint, Link, Position, Result, SCRUB_AGE, Segment,
+    State, Tail, Time, Trail, layout,
 };
 use ledgerline_manifest::Commits;
 use tokio::time::Instant;
@@ -44,6 +44,8 @@ const SPARE_COMMITS: usize = 4096;
 const SPARE_TIME: Duration = Duration::from_secs(30);
 /// Every reader decodes the files that follow the newest checkpoint. This many take it 50 ms.
 const HEAVY_FILES: usize = 16_384;
+/// Every reader is sent the keys that such commits hold, too. So many weigh as much as a file.
+const KEYS_PER_FILE: usize = 8;
 
 /// So many of the lake's names and verdicts take about as long to write out as 32 segments do.
 const LIGHT_CATALOG: usize = 4096;
@@ -109,12 +111,13 @@ impl Head {
         }
     }
 
-    /// Whether so many files follow its newest checkpoint that another is due, however few commits.
+    /// Whether so many files and keys follow its newest checkpoint that another is due, however few commits.
     pub fn is_heavy(&self) -> bool {
         let covered = self.state.checkpoints.newest().map(|newest| newest.mark.version);
         let commits = self.tail.commits().iter().rev();
         let uncovered = commits.take_while(|commit| Some(commit.mark.version) > covered);
-        uncovered.map(|commit| commit.change.listed()).sum::<usize>() >= HEAVY_FILES
+        let weight = |it: &Change| it.listed() + it.keys_within() / KEYS_PER_FILE;
+        uncovered.map(|commit| weight(&commit.change)).sum::<usize>() >= HEAVY_FILES
     }
 
     /// How many times dearer than usual its root is to write and to read, within a limit. The lake log's

@@ -39,7 +39,7 @@ pub(super) struct Cache {
     making: Sharing<Key, Bytes>,
 }
 
-/// Values for a while, within a limit on their bytes.
+/// Values for a while, within a limit on their bytes. The newest stays whatever its size.
 #[derive(Debug)]
 pub(super) struct Kept<K: Hash + Eq, V> {
     /// The oldest goes first, however often it is used.
@@ -86,17 +86,22 @@ impl<K: Hash + Eq, V: Clone> Kept<K, V> {
     }
 
     pub fn get(&mut self, key: &K) -> Option<V> {
+        self.evict();
+        self.entries.peek(key).map(|(value, ..)| value.clone())
+    }
+
+    fn evict(&mut self) {
         while let Some((_, (_, bytes, made))) = self.entries.peek_lru()
-            && (self.bytes > self.most_bytes || made.elapsed() > LIFETIME)
+            && (self.bytes > self.most_bytes && self.entries.len() > 1 || made.elapsed() > LIFETIME)
         {
             self.bytes -= bytes;
             self.entries.pop_lru();
         }
-        self.entries.peek(key).map(|(value, ..)| value.clone())
     }
 
     pub fn put(&mut self, key: K, value: V, bytes: usize) {
         let replaced = self.entries.put(key, (value, bytes + OVERHEAD, Instant::now()));
         self.bytes = self.bytes + bytes + OVERHEAD - replaced.map_or(0, |(_, bytes, _)| bytes);
+        self.evict();
     }
 }

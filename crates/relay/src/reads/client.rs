@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::enclose::Encloser;
 use super::feeds::LONGEST_HOLD;
+use super::sections::{self, Held};
 use super::{Found, LARGEST_RANGE, MOST_FRAMES, Query, Read, Turn};
 use crate::admission::Priority;
 use crate::pings::stay_awake;
@@ -49,6 +50,7 @@ pub(crate) struct Reader {
     relays: Arc<Relays>,
     state: Mutex<State>,
     encloser: OnceLock<Encloser>,
+    held: Held,
 }
 
 #[derive(Debug, Default)]
@@ -88,7 +90,8 @@ fn overloaded(until: Instant) -> Error {
 impl Reader {
     pub fn new(objects: Objects, relays: Arc<Relays>) -> Arc<Self> {
         let (state, encloser) = Default::default();
-        Arc::new_cyclic(|me| Self { me: me.clone(), objects, relays, state, encloser })
+        let held = Held::new();
+        Arc::new_cyclic(|me| Self { me: me.clone(), objects, relays, state, encloser, held })
     }
 
     /// One for a relay, which its peers know to be within reach.
@@ -297,7 +300,10 @@ impl Reader {
                     sent_on.insert(log, now + span.min(LONGEST_SENT_ON));
                     *turn = Turn::Other;
                 }
-                Some(Reply::Found(found)) => return Ok(found),
+                Some(Reply::Found(mut found)) => {
+                    let rest = sections::fetch_rest(&self.relays, &relay, door, query, &mut found);
+                    return Box::pin(rest).await.map(|()| found).ok_or(Miss::Slow);
+                }
                 Some(Reply::NoDoor) if door == Door::Bookmark => door = Door::FirstSegment,
                 Some(Reply::Foreign) => {
                     self.relays.claims.stop_signing_to(Access::Read);
@@ -416,8 +422,14 @@ impl Remote for Reader {
         target: Option<Target>,
     ) -> BoxFuture<'_, Result<Option<Report>>> {
         Box::pin(async move {
-            let found = self.read(table, Query::Head { table, target, held: Vec::new() }).await?;
-            Ok(if let Some(Found::Head(report)) = found { Some(report) } else { None })
+            let earlier = self.held.get(table);
+            let held = earlier.as_ref().map(Report::sections).unwrap_or_default();
+            let Some(Found::Head(report)) =
+                self.read(table, Query::Head { table, target, held }).await?
+            else {
+                return Ok(None);
+            };
+            Ok(report.filled_from(earlier.as_ref()).inspect(|it| self.held.keep(table, it)))
         })
     }
 

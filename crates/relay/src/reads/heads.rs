@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use super::cache::{Kept, Key};
 use super::looks::Caller;
+use super::sections::LONGEST_REPORT;
 use super::{Found, Reads};
 use crate::Reply;
 
@@ -82,6 +83,11 @@ impl Reads {
             Ok(report.map(|it| codec::encode(&Reply::Found(Found::Past(it)))).unwrap_or_default())
         };
         let reply = self.cache.get(Key::Past(table, to.root), reply).await?;
+        if reply.len() > LONGEST_REPORT
+            && let Ok(Reply::Found(Found::Past(report))) = codec::decode(&reply)
+        {
+            return Ok(codec::encode(&Reply::Found(Found::Past(self.left_out.fit(table, report)))));
+        }
         (!reply.is_empty()).then_some(reply).ok_or_else(too_long)
     }
 
@@ -93,5 +99,5 @@ impl Reads {
 }
 
 fn too_long() -> Error {
-    Error::Unsupported("the head is too long for a reply".to_owned())
+    Error::Unsupported("too many commits or files follow the checkpoint".to_owned())
 }

@@ -15,6 +15,7 @@ mod files;
 mod heads;
 mod looks;
 mod passing;
+mod sections;
 mod server;
 mod verdicts;
 
@@ -68,6 +69,8 @@ enum Query {
     Head { table: TableId, target: Option<Target>, held: Vec<Section> },
     /// What was it just past this limit? I have seen this later checkpoint.
     Past { table: TableId, limit: Limit, later: Checkpoint },
+    /// What is in this section, which your report of a head has just left out?
+    Section { table: TableId, section: Section },
     /// What does the lake log say of these names?
     Excerpt(Lookup),
     /// Which commits follow this one? Wait so long for any.
@@ -88,6 +91,7 @@ pub(crate) enum Found {
     Description(Description),
     Head(Report),
     Past(Report),
+    Section(Content),
     Excerpt(Box<State>),
     Commits(Option<Vec<Commit>>),
     File(Content),
@@ -105,6 +109,11 @@ impl Read {
             _ if self.is_for_writer() || self.hold().is_some() => Duration::MAX,
             _ => Duration::from_secs(2),
         }
+    }
+
+    /// Whether its answer is only a guess, which the caller checks.
+    pub fn is_guess(&self) -> bool {
+        matches!(self.query, Query::Name(_))
     }
 
     /// How long the relay may keep it waiting, if it is a subscriber's.
@@ -126,6 +135,7 @@ impl Query {
             Self::Description(table)
             | Self::Head { table, .. }
             | Self::Past { table, .. }
+            | Self::Section { table, .. }
             | Self::Commits { table, .. }
             | Self::Resolves { table, .. }
             | Self::File { table, .. }

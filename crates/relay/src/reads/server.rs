@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::{BoxFuture, ready};
 use ledgerline_format::{Content, Error, LogId, Result, TableId, codec};
-use ledgerline_log::{Description, Head, Log, Logs};
+use ledgerline_log::{Description, Head, Log, Logs, Report};
 use tokio::sync::Semaphore;
 
 use super::cache::Cache;
@@ -18,6 +18,7 @@ use super::feeds::Feeds;
 use super::heads::Reports;
 use super::looks::{Caller, Looks};
 use super::passing::Passing;
+use super::sections::LeftOut;
 use super::verdicts::Inquiries;
 use super::{Found, Query, Read, Reader, Turn};
 use crate::rights::Rights;
@@ -38,6 +39,7 @@ pub(crate) struct Reads {
     pub(super) looks: Looks,
     pub(super) cache: Cache,
     pub(super) reports: Reports,
+    pub(super) left_out: LeftOut,
     pub(super) crowds: Crowds,
     pub(super) passing: Passing,
     pub(super) feeds: Feeds,
@@ -64,6 +66,7 @@ impl Reads {
             looks: Looks::new(),
             cache: Cache::new(),
             reports: Reports::new(),
+            left_out: LeftOut::new(),
             relays,
             inquiries: Inquiries::new(),
             rights,
@@ -158,8 +161,11 @@ impl Reads {
     /// What the table's relay says, or else what this one finds in the bucket.
     async fn pass_on(self: &Arc<Self>, query: Query) -> Result<Prepared> {
         let passed = match query {
-            Query::Head { table, target, .. } => {
-                self.pass_report(table, target).await.map(Found::Head).map(Prepared::Own)
+            Query::Head { table, target, ref held } => {
+                let report = self.pass_report(table, target).await;
+                report.map(|it| {
+                    Prepared::Own(Found::Head(self.left_out.fit(table, it.without(held))))
+                })
             }
             Query::Commits { table, after, hold } => {
                 self.pass_commits(table, after, hold).await.map(Prepared::Shared)
@@ -190,7 +196,11 @@ impl Reads {
             Query::Name(name) => own(async move { self.guess(&name).await }, Found::Table),
             Query::Description(table) => own(self.describe(table), Found::Description),
             Query::Head { table, target, held } => {
-                own(self.report(table, target).map_ok(move |it| it.without(&held)), Found::Head)
+                let fit = move |report: Report| self.left_out.fit(table, report.without(&held));
+                own(self.report(table, target).map_ok(fit), Found::Head)
+            }
+            Query::Section { table, section } => {
+                own(ready(self.left_out.get(table, section)), Found::Section)
             }
             Query::Past { table, limit, later } => {
                 Box::pin(self.past(table, limit, later).map_ok(Prepared::Shared))

@@ -16,6 +16,7 @@ mod giants;
 mod inboxes;
 mod late_writes;
 mod load;
+mod long_reports;
 mod many_tables;
 mod old_parts;
 mod order;

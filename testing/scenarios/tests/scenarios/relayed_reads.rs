@@ -19,7 +19,7 @@ use crate::thin::{make_busy, quiet_lake, read_only, requests, version};
 use crate::{at_most, meets_its_limit_on_every_seed};
 
 /// A process that has found the relays, and fails the test if it reads a log.
-async fn thin(world: &World) -> Process {
+pub async fn thin(world: &World) -> Process {
     let reader = world.newcomer();
     version(&reader).await;
     reader.bucket.script(|_, key| {

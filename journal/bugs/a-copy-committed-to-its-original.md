@@ -1,0 +1,21 @@
+# A copy's acknowledged commit went to its original
+
+**Found by** an independent test of rights, run by a model. `SECURITY.md` had admitted it.
+
+**Showed.** A lake was copied whole to a second store with the same keys, which its callers reached under the same endpoint. For a minute, the copy's writer got version numbers for rows that only the original had, and its reader counted the original's rows.
+
+**Cause.** The copy's roster lists the original's relays, with nonces that are still good. A voucher is judged at the relay's own store, and the caller never checked that this was its store too.
+
+**Fix.** The roster has the date that the store gave the lake's first object. A process gets that object once, and leaves the relays alone if the dates differ. A relay that starts in the copy begins an empty roster.
+
+| Other option | Why not |
+|---|---|
+| Read back the permit that the relay has put | It adds a round to every first commit, and does nothing for readers, who have no put |
+| Compare the date of the roster itself, which is read anyway | Dates are in seconds, and relays write it every ten. About one copy in ten or twenty would pass |
+
+The get runs beside the lookup of the name and the proof of rights, which takes a put. Only a commit and the use of a head wait for it.
+A replica that keeps its objects' dates still passes for its original, as it does for a backup.
+
+**Test.** `test_a_copy_neither_commits_to_its_original_nor_reads_it`.
+
+**Cost.** One more get for each process that finds a relay, or two in a lake that began as a backup.
