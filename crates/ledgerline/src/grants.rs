@@ -5,9 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_bucket::Hedging;
 use ledgerline_commit::explain;
-use ledgerline_format::backup::round_key;
 use ledgerline_format::feature::GRANTS;
 use ledgerline_format::grants::{
     self as stored, GRANT_CHANGES_KEPT, GrantChange, GrantEdit, Grants, MOST_GRANTS, Privilege,
@@ -304,13 +302,9 @@ impl Lake {
     /// What tells this lake from its copies, even from one that has taken its address: that, and the
     /// store's date on its marker. A lake that began as a backup has its first round instead.
     async fn site_of_grants(&self) -> Result<Option<u64>> {
-        for key in [layout::MARKER.to_owned(), round_key(0)] {
-            if let Some(first) = self.logs().objects().get(&key, None, Hedging::Normal).await? {
-                let founded = first.modified.0 / 1_000_000;
-                return Ok(Some(xxh3_64(format!("{}@{founded}", self.address()).as_bytes())));
-            }
-        }
-        Ok(None)
+        let site =
+            |it: Time| xxh3_64(format!("{}@{}", self.address(), it.0 / 1_000_000).as_bytes());
+        Ok(self.logs().objects().founded().await?.map(site))
     }
 
     /// Asks for the lists again if a revocation comes first.
