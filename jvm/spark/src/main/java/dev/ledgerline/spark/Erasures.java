@@ -37,7 +37,8 @@ record Erasures(StructType given, Set<String> leftOut) {
     }
   }
 
-  private static boolean has(StructType given, StructField wanted) {
+  /** Whether these columns include that one, with all its fields. */
+  static boolean has(StructType given, StructField wanted) {
     return Stream.of(given.fields())
         .anyMatch(it -> it.name().equals(wanted.name()) && has(it.dataType(), wanted.dataType()));
   }

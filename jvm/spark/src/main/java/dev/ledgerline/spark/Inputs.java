@@ -3,8 +3,10 @@ package dev.ledgerline.spark;
 import dev.ledgerline.Changes;
 import dev.ledgerline.Commit;
 import dev.ledgerline.ConflictException;
+import dev.ledgerline.Destination;
 import dev.ledgerline.EditPlan;
 import dev.ledgerline.EditPlan.Operation;
+import dev.ledgerline.ExpiredException;
 import dev.ledgerline.FencedException;
 import dev.ledgerline.InvalidInputException;
 import dev.ledgerline.Isolation;
@@ -14,23 +16,34 @@ import dev.ledgerline.Table;
 import dev.ledgerline.TableView;
 import dev.ledgerline.Token;
 import dev.ledgerline.Where;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.spark.sql.catalyst.plans.logical.AppendData;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.OneRowRelation;
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
 
 /** What a write has read in its lake, and the columns that it leaves out. */
 final class Inputs {
+  final Address lake;
+
+  /** Null if the write creates it. */
   private final LakeTable table;
+
+  private final DriverReads driver = DriverReads.current();
   private List<Read> reads;
   private List<Read> others;
   private Insert insert;
+  private boolean onlyAppends;
 
   /** Null unless it claims keys that it looks for in its table. */
   private Lookups lookups;
@@ -56,14 +69,28 @@ final class Inputs {
   }
 
   Inputs(LakeTable table) {
+    this(table.address, table);
+  }
+
+  /** The table is null if the write creates it. */
+  Inputs(Address lake, LakeTable table) {
+    this.lake = lake;
     this.table = table;
+  }
+
+  /** Those of a statement that has no query. */
+  static Inputs none(LakeTable table) {
+    var inputs = new Inputs(table);
+    inputs.show(new OneRowRelation(), Insert.PLAIN);
+    return inputs;
   }
 
   void show(LogicalPlan plan, Insert insert) {
     List<Read> all = Lineage.of(plan);
-    others = all.stream().filter(it -> it.isBeside(table) && !it.isOf(table)).toList();
-    reads = all.stream().filter(it -> it.isOf(table)).toList();
+    reads = all.stream().filter(it -> table != null && it.isOf(table)).toList();
+    others = all.stream().filter(it -> it.isIn(lake) && !reads.contains(it)).toList();
     this.insert = insert;
+    onlyAppends = plan instanceof AppendData && !insert.isMerge();
   }
 
   /** Finds the keys that a statement looks for, and gives the plan that it must then run. */
@@ -111,32 +138,154 @@ final class Inputs {
     return reads.stream().map(Read::view).min(Comparator.comparingLong(TableView::version));
   }
 
-  /** What it has read of each other table, and then these. */
-  private List<Source> sources(Source... more) {
+  /** One source for each table, out of its reads of other tables and these. */
+  private List<Source> sources(List<Source> premises, Source... own) {
     requireShown();
-    var tables = others.stream().collect(Collectors.groupingBy(it -> it.table().id())).values();
-    return Stream.concat(tables.stream().map(Inputs::source), Stream.of(more)).toList();
+    return Stream.of(others.stream().map(Inputs::source), premises.stream(), Stream.of(own))
+        .flatMap(it -> it)
+        .collect(Collectors.groupingBy(it -> it.view().destination().id()))
+        .values()
+        .stream()
+        .map(Inputs::joined)
+        .toList();
   }
 
-  private static Source source(List<Read> reads) {
-    return new Source(oldestOf(reads).orElseThrow(), rangeOf(reads), Isolation.WRITE_SERIALIZABLE);
+  private static Source source(Read read) {
+    return new Source(read.view(), read.range(), Isolation.WRITE_SERIALIZABLE);
   }
 
-  /** Saves appends or upserts. Only a serializable table minds that they have read it. */
-  Commit commit(Table to, List<Staged> shares, Long upserted) {
-    List<Source> all = range().isPresent() ? sources(source(reads)) : sources();
-    return table.unlessUndone(to.commit(shares, all, upserted));
+  private static Source joined(List<Source> parts) {
+    if (parts.size() == 1) {
+      return parts.get(0);
+    }
+    boolean isStrict = parts.stream().anyMatch(it -> it.isolation() == Isolation.SERIALIZABLE);
+    return new Source(
+        parts.stream().map(Source::view).min(Comparator.comparingLong(TableView::version)).get(),
+        Where.or(parts.stream().map(Source::range).toArray(Where[]::new)),
+        isStrict ? Isolation.SERIALIZABLE : Isolation.WRITE_SERIALIZABLE);
+  }
+
+  /** Runs a check that the repeat of a batch need not pass. The token may be null. */
+  private <T> T unlessRepeat(Token token, Supplier<T> check, T otherwise) {
+    try {
+      return check.get();
+    } catch (InvalidInputException refusal) {
+      if (isRepeat(token)) {
+        return otherwise;
+      }
+      throw refusal;
+    }
+  }
+
+  /** Refuses a write of this range, in which others have changed what the driver has read. */
+  private void requireDriverCurrent(TableView view, Where touched, Token token) {
+    if (driver.outdatedAfter(table, touched, view.version()).isPresent() && !isRepeat(token)) {
+      throw DriverReads.refusal(table);
+    }
+  }
+
+  /** Saves a write. If the driver's reads are outdated, its conflict says how to start afresh. */
+  private Commit save(OptionalLong outdated, Supplier<Commit> commit) {
+    try {
+      return driver.noteOwn(table, commit.get());
+    } catch (ConflictException | ExpiredException refusal) {
+      if (outdated.isEmpty() || refusal instanceof FencedException) {
+        throw refusal;
+      }
+      InvalidInputException explained = DriverReads.refusal(table);
+      explained.addSuppressed(refusal);
+      throw explained;
+    }
+  }
+
+  /** Saves the table that it creates, or the one that replaces the version that Spark loaded. */
+  Commit create(Destination to, List<Staged> shares) {
+    if (table == null && reads == null) {
+      // Without the extension a new table can still be made.
+      return to.create(lake.lake(), shares);
+    }
+    TableView old = table == null ? null : table.loaded;
+    if (old != null) {
+      requireCurrent(old, null);
+      requireDriverCurrent(old, Where.and(), null);
+    }
+    for (Source source : sources(driver.premises(lake, old))) {
+      Table read = source.view().destination().table(lake.lake());
+      try (TableView now = read.latest()) {
+        if (now.settings().isolation() == Isolation.SERIALIZABLE
+            && RowSets.mayDiffer(read, source.range(), source.view().version(), now.version())) {
+          throw new InvalidInputException(
+              "this write conflicts with changes of the serializable table \"%s\" since it read that"
+                  .formatted(read.name()));
+        }
+      }
+    }
+    Commit commit = to.create(lake.lake(), shares);
+    return table == null ? commit : driver.noteOwn(table, commit);
+  }
+
+  /** Saves appends. Only a serializable table minds that they have read it. */
+  Commit append(List<Staged> shares, Token token) {
+    return save(OptionalLong.empty(), () -> commit(table.open(), shares, null, token));
+  }
+
+  /**
+   * Saves upserts, which must undo nothing since its oldest read.
+   *
+   * @param rows how many they are, if no two may share a key; or null
+   */
+  Commit upsert(List<Staged> shares, Long rows, Token token) {
+    Optional<Long> read = oldest().map(TableView::version);
+    if (read.isPresent() && read.get() < table.loaded.version() && !isRepeat(token)) {
+      requireSameColumns(table.loaded);
+    }
+    var since = new ArrayList<>(read.stream().toList());
+    OptionalLong outdated = OptionalLong.empty();
+    if (driver.hasRead(table)) {
+      long latest = table.open().version();
+      outdated = driver.outdatedAfter(table, Where.and(), latest);
+      since.add(outdated.orElse(latest));
+    }
+    Table to = since.stream().min(Long::compare).map(table.open()::since).orElseGet(table::open);
+    return save(outdated, () -> commit(to, shares, rows, token));
+  }
+
+  private Commit commit(Table to, List<Staged> shares, Long upserted, Token token) {
+    requireShown();
+    List<Source> premises = unlessRepeat(token, () -> driver.premises(lake, null), List.of());
+    List<Source> all = sources(premises, reads.stream().map(Inputs::source).toArray(Source[]::new));
+    return table.unlessUndone((token == null ? to : to.once(token)).commit(shares, all, upserted));
   }
 
   /** Saves a statement's edits, which were made against this view. */
   Commit commit(EditPlan edits, TableView view, List<Staged> shares) {
     Where range = range().orElse(Where.or());
     boolean goesByKey = edits.operation() != Operation.OVERWRITE && !table.settings.key().isEmpty();
-    TableView read = goesByKey ? oldest().orElse(view) : view;
-    List<Source> all =
-        reads.isEmpty()
-            ? sources()
-            : sources(new Source(read, range, Isolation.WRITE_SERIALIZABLE));
+    Where touched = edits.range() == null ? Where.and() : edits.range();
+    boolean undoesNothing = edits.operation() == Operation.APPEND || onlyAppends;
+    if (!goesByKey && !undoesNothing) {
+      requireDriverCurrent(view, touched, edits.token());
+    }
+    OptionalLong outdated =
+        goesByKey && !undoesNothing && !(driver.hasRead(table) && isRepeat(edits.token()))
+            ? driver.outdatedAfter(table, touched, view.version())
+            : OptionalLong.empty();
+    return save(
+        outdated,
+        () -> {
+          TableView read = goesByKey ? oldest().orElse(view) : view;
+          if (outdated.orElse(Long.MAX_VALUE) < read.version()) {
+            read = table.open().at(outdated.getAsLong());
+          }
+          return commit(edits, view, shares, new Source(read, range, Isolation.WRITE_SERIALIZABLE));
+        });
+  }
+
+  private Commit commit(EditPlan edits, TableView view, List<Staged> shares, Source own) {
+    List<Source> premises =
+        unlessRepeat(edits.token(), () -> driver.premises(lake, view), List.of());
+    boolean hasRead = !reads.isEmpty() || own.view().version() < view.version();
+    List<Source> all = hasRead ? sources(premises, own) : sources(premises);
     if (lookups == null) {
       return table.commit(edits, view, shares, all);
     }
@@ -146,14 +295,16 @@ final class Inputs {
               table.commit(
                   edits, view, Stream.concat(shares.stream(), claims.stream()).toList(), sources),
           all,
-          new Source(read, range, Isolation.SERIALIZABLE));
+          sources(premises, new Source(own.view(), own.range(), Isolation.SERIALIZABLE)));
     } finally {
       lookups.checkpoints.discard();
     }
   }
 
   private Commit commitClaiming(
-      BiFunction<List<Staged>, List<Source>, Commit> claiming, List<Source> all, Source scanned) {
+      BiFunction<List<Staged>, List<Source>, Commit> claiming,
+      List<Source> all,
+      List<Source> scanned) {
     Optional<List<Staged>> few = lookups.stageFew();
     if (few.isPresent()) {
       return claiming.apply(few.get(), all);
@@ -161,7 +312,7 @@ final class Inputs {
     // Without its keys, it conflicts with any change of the rows that it scanned, in either order.
     try {
       Staged whole = table.planned.unlistedLookups(table.address.lake());
-      return claiming.apply(List.of(whole), sources(scanned));
+      return claiming.apply(List.of(whole), scanned);
     } catch (ConflictException changed) {
       if (changed instanceof FencedException) {
         throw changed;
@@ -176,15 +327,6 @@ final class Inputs {
     var names = copied.schema().getFields().stream().map(Field::getName);
     var shared = names.filter(List.of(table.rowType.fieldNames())::contains).toList();
     view.plannedBy(copied.destination(), shared).close();
-  }
-
-  /** Its table, for upserts that must undo nothing since its oldest read. The token may be null. */
-  Table sinceRead(Token token) {
-    Optional<Long> read = oldest().map(TableView::version);
-    if (read.isPresent() && read.get() < table.loaded.version() && !isRepeat(token)) {
-      requireSameColumns(table.loaded);
-    }
-    return read.map(it -> table.open().since(it)).orElseGet(table::open);
   }
 
   /** Whether its table has saved this batch already. The token may be null. */

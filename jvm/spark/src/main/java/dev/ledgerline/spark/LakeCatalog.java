@@ -22,6 +22,7 @@ import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException;
 import org.apache.spark.sql.catalyst.util.DateTimeUtils;
 import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.connector.catalog.NamespaceChange;
+import org.apache.spark.sql.connector.catalog.ProcedureCatalog;
 import org.apache.spark.sql.connector.catalog.StagedTable;
 import org.apache.spark.sql.connector.catalog.StagingTableCatalog;
 import org.apache.spark.sql.connector.catalog.SupportsNamespaces;
@@ -30,6 +31,7 @@ import org.apache.spark.sql.connector.catalog.TableCatalogCapability;
 import org.apache.spark.sql.connector.catalog.TableChange;
 import org.apache.spark.sql.connector.catalog.TableInfo;
 import org.apache.spark.sql.connector.catalog.TableWritePrivilege;
+import org.apache.spark.sql.connector.catalog.procedures.UnboundProcedure;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
 /**
@@ -37,7 +39,8 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
  *
  * <p>It takes {@code uri}, and the settings of {@link LakeOptions}.
  */
-public final class LakeCatalog implements StagingTableCatalog, SupportsNamespaces {
+public final class LakeCatalog
+    implements StagingTableCatalog, SupportsNamespaces, ProcedureCatalog {
   private String name;
   private Address address;
 
@@ -55,6 +58,19 @@ public final class LakeCatalog implements StagingTableCatalog, SupportsNamespace
   @Override
   public Set<TableCatalogCapability> capabilities() {
     return Set.of(TableCatalogCapability.SUPPORT_TABLE_CONSTRAINT);
+  }
+
+  @Override
+  public UnboundProcedure loadProcedure(Identifier procedure) {
+    if (!procedure.name().equalsIgnoreCase(ForgetReads.NAME)) {
+      throw Definitions.lacks("procedure but " + ForgetReads.NAME);
+    }
+    return new ForgetReads(address);
+  }
+
+  @Override
+  public Identifier[] listProcedures(String[] namespace) {
+    return new Identifier[] {Identifier.of(namespace, ForgetReads.NAME)};
   }
 
   @Override
@@ -116,13 +132,27 @@ public final class LakeCatalog implements StagingTableCatalog, SupportsNamespace
     String[] path = table.namespace();
     if (path.length > 1 && table.name().equals(ChangesTable.NAME)) {
       int last = path.length - 1;
+      LakeTable changed;
       try {
-        return new ChangesTable(latest(Identifier.of(Arrays.copyOf(path, last), path[last])));
+        changed = latest(Identifier.of(Arrays.copyOf(path, last), path[last]));
       } catch (NoSuchTableException missing) {
-        // It may be a table of that name.
+        return latest(table);
       }
+      if (hasMember(table)) {
+        throw new InvalidInputException(
+            ("\"%1$s\" names both the changes of \"%2$s\" and a table or a view: call the first"
+                    + " default.`%2$s`.changes, and the second default.`%1$s`")
+                .formatted(Names.require(table), changed));
+      }
+      return new ChangesTable(changed);
     }
     return latest(table);
+  }
+
+  private boolean hasMember(Identifier name) {
+    return namespace(name.namespace())
+        .filter(it -> it.tables().contains(name.name()) || it.views().contains(name.name()))
+        .isPresent();
   }
 
   /** Spark passes a number and a name alike as text, so one that could be either is refused. */

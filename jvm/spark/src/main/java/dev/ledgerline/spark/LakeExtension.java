@@ -23,7 +23,9 @@ import org.apache.spark.sql.catalyst.plans.logical.OverwriteByExpression;
 import org.apache.spark.sql.catalyst.plans.logical.OverwritePartitionsDynamic;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceTableAsSelect;
+import org.apache.spark.sql.catalyst.plans.logical.SetVariable;
 import org.apache.spark.sql.catalyst.plans.logical.TruncateTable;
+import org.apache.spark.sql.catalyst.plans.logical.Union;
 import org.apache.spark.sql.catalyst.plans.logical.UpdateTable;
 import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
 import org.apache.spark.sql.catalyst.plans.logical.WriteDelta;
@@ -56,11 +58,14 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
         session ->
             plan -> {
               LakeStream.refuseRowIds(plan);
-              LakeViews.refuseMovedFields(plan);
+              refuseSeveralWrites(plan);
+              LakeViews.refuseMisfits(plan);
               Lineage.noteCheckpoint(session, plan);
               return BoxedUnit.UNIT;
             });
     extensions.injectPlanNormalizationRule(session -> new Analyzed());
+    extensions.injectPlanNormalizationRule(session -> new DroppedScans.Before());
+    extensions.injectPreCBORule(session -> new DroppedScans());
     extensions.injectPreCBORule(session -> new OldestFirst());
     extensions.injectPreCBORule(session -> new KeptOrder());
     extensions.injectPlannerStrategy(session -> new Optimized());
@@ -78,11 +83,32 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
             .formatted(use, LakeExtension.class.getName()));
   }
 
+  /** Spark would commit them one by one. */
+  private static void refuseSeveralWrites(LogicalPlan plan) {
+    if (plan instanceof Union
+        && plan.children()
+            .exists(
+                it ->
+                    it instanceof V2WriteCommand write
+                        && write.table() instanceof DataSourceV2Relation target
+                        && target.table() instanceof LakeTable)) {
+      throw new InvalidInputException(
+          "a statement with several INSERTs could be left half saved: run one at a time, and take"
+              + " rows away last");
+    }
+    asJava(plan.children()).forEach(LakeExtension::refuseSeveralWrites);
+  }
+
   /** Runs before the optimizer, after which the nulls that Spark filled in look like any others. */
   private static final class Analyzed extends Rule<LogicalPlan> {
     @Override
     public LogicalPlan apply(LogicalPlan plan) {
       ViewWrites.check(plan);
+      if (plan instanceof V2WriteCommand write
+          && write.table() instanceof DataSourceV2Relation target
+          && target.table() instanceof PendingTable pending) {
+        pending.show(write.query());
+      }
       if (plan instanceof AppendData append) {
         plan.setTagValue(Insert.TAG, new Insert(leftOut(append), isMerge(append), false));
       } else if (plan instanceof OverwriteByExpression
@@ -149,6 +175,9 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
     public Seq<SparkPlan> apply(LogicalPlan plan) {
       if (plan instanceof ReplaceTableAsSelect replace) {
         checkCaches(replace);
+      } else if (plan instanceof SetVariable) {
+        // It collects its query's row itself.
+        DriverReads.note(SparkSession.active(), Lineage.of(plan));
       }
       Option<?> write = writeOf(plan);
       boolean mustBeTagged = plan instanceof V2WriteCommand && !(plan instanceof WriteDelta);

@@ -47,6 +47,7 @@ final class LakeScan implements Batch, SupportsReportStatistics, Read.Source {
   }
 
   private <T> T with(TableView found, Function<dev.ledgerline.Scan, T> work) {
+    table.requireUnreplaced(found);
     Stream<String> tested =
         predicates.stream().flatMap(it -> Stream.of(it.references())).map(it -> it.fieldNames()[0]);
     List<String> used = Stream.concat(Stream.of(columns.fieldNames()), tested).toList();

@@ -39,6 +39,7 @@ final class LakeSink implements StreamingWrite, Inputs.Owner {
   private final LakeTable table;
   private final StreamExecution run;
   private final String writer;
+  private final boolean replays;
   private final Inputs inputs;
   private final Function<Supplier<Token>, LakeWrite> job;
   private LakeWrite write;
@@ -53,6 +54,7 @@ final class LakeSink implements StreamingWrite, Inputs.Owner {
     this.table = table;
     run = SparkSession.active().sharedState().activeStreamingQueries().get(UUID.fromString(query));
     writer = "spark-" + query + options.text("replayAs").map(it -> "-" + it).orElse("");
+    replays = options.text("replayAs").isPresent();
     this.inputs = inputs;
     this.job = job;
   }
@@ -86,12 +88,24 @@ final class LakeSink implements StreamingWrite, Inputs.Owner {
   private long epoch(long batch) {
     if (!EPOCHS.containsKey(run)) {
       // A run that is refused must not shut out the one that is right.
-      requireNext(batch, table.open().writerState(writer));
+      WriterState found = table.open().writerState(writer);
+      requireKnown(batch, found);
+      requireNext(batch, found);
       WriterState claimed = table.open().claimWriter(writer);
       requireNext(batch, claimed);
       EPOCHS.put(run, claimed.epoch());
     }
     return EPOCHS.get(run);
+  }
+
+  private void requireKnown(long batch, WriterState state) {
+    if (batch > 0 && !replays && state.epoch() == 0 && state.sequence().isEmpty()) {
+      throw new InvalidInputException(
+          ("\"%s\" has no batch of this query, whose checkpoint is at batch %d, so it would lack"
+                  + " the earlier rows. Start with a new checkpoint. To go on without them, give"
+                  + " the option replayAs any value")
+              .formatted(table, batch));
+    }
   }
 
   private void requireNext(long batch, WriterState state) {

@@ -10,6 +10,7 @@ import dev.ledgerline.InvalidInputException;
 import dev.ledgerline.TableView;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 import org.apache.spark.network.util.JavaUtils;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.streaming.StreamingRelationV2;
+import org.apache.spark.sql.catalyst.util.DateTimeUtils;
 import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.connector.read.PartitionReaderFactory;
 import org.apache.spark.sql.connector.read.streaming.MicroBatchStream;
@@ -28,7 +30,7 @@ import org.apache.spark.sql.connector.read.streaming.SupportsTriggerAvailableNow
 import org.apache.spark.sql.types.StructType;
 import scala.Option;
 
-/** A table's rows and then its appends, or else its changes. Its offsets are versions. */
+/** A table's rows and then its appends, or else its changes. Its offsets name commits. */
 final class LakeStream implements MicroBatchStream, SupportsTriggerAvailableNow {
   private static final String ACCEPTED = "acceptColumns";
   private static final String STARTING = "startingVersion";
@@ -42,6 +44,9 @@ final class LakeStream implements MicroBatchStream, SupportsTriggerAvailableNow 
   private final boolean givesChanges;
   private Triggers triggers;
   private boolean feedsKeyedTable;
+
+  /** The last place that it has given Spark, which is known to be one of this table's. */
+  private Place given;
 
   LakeStream(LakeTable table, Options options, StructType columns, boolean givesChanges) {
     this.table = table;
@@ -78,7 +83,7 @@ final class LakeStream implements MicroBatchStream, SupportsTriggerAvailableNow 
 
   @Override
   public Offset initialOffset() {
-    return new Place(table.id(), after(options).orElse(givesChanges ? 0 : UNREAD));
+    return new Place(table.id(), after(options).orElse(givesChanges ? 0 : UNREAD), null);
   }
 
   @Override
@@ -101,7 +106,23 @@ final class LakeStream implements MicroBatchStream, SupportsTriggerAvailableNow 
 
   @Override
   public Offset latestOffset(Offset start, ReadLimit limit) {
-    return new Place(table.id(), Interrupts.plainly(() -> triggers.end(this)));
+    return Interrupts.plainly(
+        () -> {
+          long end = triggers.end(this);
+          if (given == null || given.version != end) {
+            // Spark stores the end before it plans the batch, so a refusal must come first.
+            check(start);
+            given = new Place(table.id(), end, table.open().timeOf(end));
+          }
+          return given;
+        });
+  }
+
+  /** Fails if its version is another commit's now, as after a return to a backup. */
+  private void check(Offset offset) {
+    if (offset != null && version(offset) != UNREAD) {
+      table.open().checkPlace(version(offset), ((Place) offset).time);
+    }
   }
 
   /** The version that its next batch follows, given the end of its last. */
@@ -126,10 +147,17 @@ final class LakeStream implements MicroBatchStream, SupportsTriggerAvailableNow 
   @Override
   public InputPartition[] planInputPartitions(Offset start, Offset end) {
     return Interrupts.plainly(
-        () ->
-            version(start) == UNREAD
-                ? rowsAt(version(end))
-                : between(version(start), version(end)));
+        () -> {
+          if (!end.equals(given)) {
+            check(end);
+          }
+          if (!table.settings.key().isEmpty()) {
+            DriverReads.current().noteBatch(table, version(end));
+          }
+          return version(start) == UNREAD
+              ? rowsAt(version(end))
+              : between(version(start), version(end));
+        });
   }
 
   private InputPartition[] rowsAt(long version) {
@@ -230,7 +258,9 @@ final class LakeStream implements MicroBatchStream, SupportsTriggerAvailableNow 
   public Offset deserializeOffset(String json) {
     try {
       JsonNode place = new ObjectMapper().readTree(json);
-      return new Place(place.path("table").asText(), place.path("version").asLong());
+      Instant time =
+          place.has("time") ? DateTimeUtils.microsToInstant(place.get("time").asLong()) : null;
+      return new Place(place.path("table").asText(), place.path("version").asLong(), time);
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
@@ -246,14 +276,19 @@ final class LakeStream implements MicroBatchStream, SupportsTriggerAvailableNow 
     private final String table;
     private final long version;
 
-    Place(String table, long version) {
+    /** That of its version's commit. Null before the first batch, and from an earlier release. */
+    private final Instant time;
+
+    Place(String table, long version, Instant time) {
       this.table = table;
+      this.time = time;
       this.version = version;
     }
 
     @Override
     public String json() {
-      return "{\"table\":\"" + table + "\",\"version\":" + version + "}";
+      String commit = time == null ? "" : ",\"time\":" + DateTimeUtils.instantToMicros(time);
+      return "{\"table\":\"" + table + "\",\"version\":" + version + commit + "}";
     }
   }
 }

@@ -130,16 +130,35 @@ final class LakeTable
     requirePresent();
     Usage.TRUNCATION.check(CaseInsensitiveStringMap.empty());
     var plan = new EditPlan(Operation.OVERWRITE, null, false, false, null);
-    LakeWrite.settle(address, () -> commit(plan, open().latest(), List.of(), List.of()));
+    var inputs = Inputs.none(this);
+    TableView view = open().latest();
+    LakeWrite.settle(address, () -> inputs.commit(plan, view, List.of()));
     return true;
   }
 
   boolean isPresentOf(LakeTable other) {
-    return id().equals(other.id()) && isPresentBeside(other);
+    return id().equals(other.id()) && isPresentIn(other.address);
   }
 
-  boolean isPresentBeside(LakeTable other) {
-    return !isPast && address.lake().address().equals(other.address.lake().address());
+  boolean isPresentIn(Address lake) {
+    return !isPast && address.lake().address().equals(lake.lake().address());
+  }
+
+  /**
+   * Fails if that version shares no column with this one, as after a replace. A plan may rest on
+   * what was known of columns that it does not read, such as that they have no nulls.
+   */
+  void requireUnreplaced(TableView found) {
+    // A column that has only gained or lost a field lies beyond the other version one way.
+    if (found.version() != loaded.version()
+        && found.destination().id() == planned.id()
+        && found.columnsBeyond(planned).size() == found.schema().getFields().size()
+        && loaded.columnsBeyond(found.destination()).size() == rowType.size()) {
+      throw new InvalidInputException(
+          "\""
+              + this
+              + "\" has been replaced, and is not as the job was planned for: plan it again");
+    }
   }
 
   void requirePresent() {

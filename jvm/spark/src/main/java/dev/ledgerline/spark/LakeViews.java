@@ -7,12 +7,15 @@ import dev.ledgerline.InvalidInputException;
 import dev.ledgerline.SqlView;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.spark.sql.catalyst.TableIdentifier;
 import org.apache.spark.sql.catalyst.catalog.CatalogStorageFormat;
 import org.apache.spark.sql.catalyst.catalog.CatalogTable;
 import org.apache.spark.sql.catalyst.catalog.CatalogTableType;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Cast;
+import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.plans.logical.View;
@@ -20,7 +23,15 @@ import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.connector.catalog.Table;
 import org.apache.spark.sql.connector.catalog.V1Table;
 import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DoubleType;
+import org.apache.spark.sql.types.FloatType;
+import org.apache.spark.sql.types.IntegralType;
+import org.apache.spark.sql.types.LongType;
+import org.apache.spark.sql.types.MapType;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.types.TimestampType;
 import scala.Option;
 import scala.collection.immutable.Map;
 import scala.collection.immutable.Seq;
@@ -97,26 +108,62 @@ final class LakeViews {
     return immutable(properties);
   }
 
-  /** Spark casts a view's structs to the types that it was saved with, by their fields' places. */
-  static void refuseMovedFields(LogicalPlan plan) {
+  /** Fails if a lake's view in this plan no longer means what it did when it was saved. */
+  static void refuseMisfits(LogicalPlan plan) {
+    String key = CatalogTable.VIEW_SQL_CONFIG_PREFIX() + ViewStars.PROPERTY;
     if (plan instanceof View view
-        && view.desc()
-            .properties()
-            .contains(CatalogTable.VIEW_SQL_CONFIG_PREFIX() + ViewStars.PROPERTY)
+        && view.desc().properties().contains(key)
         && view.child() instanceof Project columns) {
-      for (var column : asJava(columns.projectList())) {
-        if (column instanceof Alias alias
-            && alias.child() instanceof Cast cast
-            && !DataType.equalsStructurallyByName(
-                cast.child().dataType(), cast.dataType(), SQLConf.get().resolver())) {
-          throw new InvalidInputException(
-              "the view %s no longer fits what it reads: \"%s\" has other fields now"
-                  .formatted(view.desc().identifier(), alias.name()));
-        }
+      Optional<String> misfit =
+          asJava(columns.projectList()).stream()
+              .flatMap(it -> misfit(it).stream())
+              .findFirst()
+              .or(
+                  () ->
+                      ViewStars.bindings(view.desc().properties().apply(key))
+                          .flatMap(it -> ViewBindings.change(it, columns)));
+      if (misfit.isPresent()) {
+        throw new InvalidInputException(
+            "the view %s no longer fits what it reads: %s"
+                .formatted(view.desc().identifier(), misfit.get()));
       }
     }
-    asJava(plan.children()).forEach(LakeViews::refuseMovedFields);
-    asJava(plan.subqueries()).forEach(LakeViews::refuseMovedFields);
+    asJava(plan.children()).forEach(LakeViews::refuseMisfits);
+    asJava(plan.subqueries()).forEach(LakeViews::refuseMisfits);
+  }
+
+  /** Spark casts to the types that a view was saved with, and a struct by its fields' places. */
+  private static Optional<String> misfit(NamedExpression column) {
+    if (!(column instanceof Alias alias && alias.child() instanceof Cast cast)) {
+      return Optional.empty();
+    }
+    DataType now = cast.child().dataType();
+    if (!DataType.equalsStructurallyByName(now, cast.dataType(), SQLConf.get().resolver())) {
+      return Optional.of("\"" + alias.name() + "\" has other fields now");
+    }
+    return changesValues(now, cast.dataType())
+        ? Optional.of("\"" + alias.name() + "\" is now of the type " + now.sql())
+        : Optional.empty();
+  }
+
+  /** Spark takes these casts for safe, though they round a number or take a time for one. */
+  private static boolean changesValues(DataType from, DataType to) {
+    if (from instanceof ArrayType given && to instanceof ArrayType saved) {
+      return changesValues(given.elementType(), saved.elementType());
+    } else if (from instanceof MapType given && to instanceof MapType saved) {
+      return changesValues(given.keyType(), saved.keyType())
+          || changesValues(given.valueType(), saved.valueType());
+    } else if (from instanceof StructType given && to instanceof StructType saved) {
+      return IntStream.range(0, given.size())
+          .anyMatch(at -> changesValues(given.apply(at).dataType(), saved.apply(at).dataType()));
+    }
+    boolean rounds =
+        from instanceof IntegralType
+            && (to instanceof FloatType || to instanceof DoubleType)
+            && from.defaultSize() >= to.defaultSize();
+    return rounds
+        || from instanceof TimestampType && to instanceof LongType
+        || from instanceof LongType && to instanceof TimestampType;
   }
 
   static Map<String, String> immutable(java.util.Map<String, String> given) {

@@ -4,7 +4,6 @@ import dev.ledgerline.Destination;
 import dev.ledgerline.EditPlan;
 import dev.ledgerline.EditPlan.Operation;
 import dev.ledgerline.InvalidInputException;
-import dev.ledgerline.Table;
 import dev.ledgerline.TableView;
 import dev.ledgerline.Token;
 import dev.ledgerline.Where;
@@ -61,6 +60,11 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
         : new Keyed(table, info);
   }
 
+  /** Whether a job with these options refuses to give a key a second row. */
+  static boolean checksKeys(Options options) {
+    return !options.choice(DUPLICATES, REFUSE, REPLACE, KEEP).equals(KEEP);
+  }
+
   /** Whether a stream with these options gives each key its last row. */
   static boolean streamUpserts(Options options) {
     return options.choice(DUPLICATES, REPLACE, REFUSE, KEEP).equals(REPLACE);
@@ -87,22 +91,25 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
 
   @Override
   public WriteBuilder overwriteDynamicPartitions() {
-    dynamic = Partitions.of(table);
+    dynamic = Partitions.of(table, info.schema());
     return truncate();
   }
 
   @Override
   public Write build() {
     if (overwrites) {
-      options.isDynamic().ifPresentOrElse(this::applyMode, this::checkProperties);
+      options.isDynamic().ifPresent(this::applyMode);
+      if (dynamic == null) {
+        checkProperties(table, options);
+      }
     }
     return new Planned(overwrites ? Query.using(table) : null);
   }
 
   /** Spark's own tables go by such a property, and keep the partitions that this would replace. */
-  private void checkProperties() {
+  static void checkProperties(LakeTable table, Options options) {
     var properties = new Options(new CaseInsensitiveStringMap(table.settings.properties()));
-    if (dynamic == null && properties.isDynamic().orElse(false)) {
+    if (options.isDynamic().isEmpty() && properties.isDynamic().orElse(false)) {
       throw new InvalidInputException(
           "an overwrite cannot honour the table's property partitionOverwriteMode: "
               + "give the write that option");
@@ -155,6 +162,9 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
       Usage.SINK.check(info.options());
       isStream = true;
       String duplicates = options.choice(DUPLICATES, REPLACE, REFUSE, KEEP);
+      if (overwrites || !table.settings.key().isEmpty() && duplicates.equals(REPLACE)) {
+        Triggers.refuseToFollow(table);
+      }
       return new LakeSink(
           table, info.queryId(), options, inputs, token -> job(query, duplicates, token));
     }
@@ -173,7 +183,8 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
     } else if (hasKey && duplicates.equals(REPLACE)) {
       return upserting(token);
     } else if (duplicates.equals(KEEP) || !hasKey && inputs.range().isEmpty()) {
-      return plain(tasks(to::stage), table::open, token, false);
+      return new LakeWrite(
+          tasks(to::stage), shares -> inputs.append(Share.staged(shares), token.get()));
     }
     // Spark turns a merge that only inserts into an append that reads its own table.
     Optional<Where> read = inputs.range();
@@ -190,12 +201,20 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
   private LakeWrite upserting(Supplier<Token> token) {
     Destination to = table.planned;
     var tasks = tasks(lake -> to.stageChanges(lake, null)).without(inputs.insert().leftOut());
-    Supplier<Table> target = () -> inputs.sinceRead(token.get());
+
     if (inputs.insert().isUnordered()) {
-      return unordered(plain(tasks.skippingRepeats(), target, token, true));
+      return unordered(upserting(tasks.skippingRepeats(), token, true));
     }
     // A stream may give a key again, and where its batches are cut must not matter.
-    return plain(tasks, target, token, !isStream);
+    return upserting(tasks, token, !isStream);
+  }
+
+  private LakeWrite upserting(RowWriter.Factory tasks, Supplier<Token> token, boolean checksKeys) {
+    return new LakeWrite(
+        tasks,
+        shares ->
+            inputs.upsert(
+                Share.staged(shares), checksKeys ? Share.rows(shares) : null, token.get()));
   }
 
   /** Says why a stream may not give a key twice, as others may. */
@@ -217,17 +236,6 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
     return new RowWriter.Factory(table.address, staging, info.schema());
   }
 
-  private LakeWrite plain(
-      RowWriter.Factory tasks, Supplier<Table> target, Supplier<Token> token, boolean checksKeys) {
-    return new LakeWrite(
-        tasks,
-        shares -> {
-          Table to = target.get();
-          Table once = Optional.ofNullable(token.get()).map(to::once).orElse(to);
-          return inputs.commit(once, Share.staged(shares), checksKeys ? Share.rows(shares) : null);
-        });
-  }
-
   private LakeWrite overwriting(Query query, boolean checksKeys, Supplier<Token> token) {
     Destination to = table.planned;
     TableView view = query.view(table);
@@ -247,7 +255,7 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
             new StructType(),
             partitions),
         shares -> {
-          Where replaced = dynamic == null ? range : dynamic.range(table, shares);
+          Where replaced = dynamic == null ? range : dynamic.range(table, info.schema(), shares);
           if (!checksFirst) {
             refuseErasures(view, replaced, token.get());
           }

@@ -35,9 +35,10 @@ final class Lineage {
   static void noteCheckpoint(SparkSession session, LogicalPlan plan) {
     if (plan instanceof LogicalRDD copy) {
       String id = session.sparkContext().getLocalProperty(SQLExecution.EXECUTION_ID_KEY());
-      var origin = id == null ? null : SQLExecution.getQueryExecution(Long.parseLong(id));
+      var origin = DriverReads.running(id);
       if (origin != null && origin.analyzed().output().equals(copy.output())) {
         note(copy.rdd(), origin.optimizedPlan());
+        DriverReads.current().takeBack(id);
       }
     }
   }

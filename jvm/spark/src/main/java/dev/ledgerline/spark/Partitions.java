@@ -13,6 +13,8 @@ import org.apache.spark.sql.connector.expressions.Expression;
 import org.apache.spark.sql.connector.expressions.LiteralValue;
 import org.apache.spark.sql.connector.expressions.filter.Predicate;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 
@@ -20,7 +22,7 @@ import org.apache.spark.sql.types.StructType;
 record Partitions(List<String> columns) implements Serializable {
   static final Partitions NONE = new Partitions(List.of());
 
-  static Partitions of(LakeTable table) {
+  static Partitions of(LakeTable table, StructType given) {
     List<String> columns = table.settings.partitionBy();
     table.loaded.checkDynamicOverwrite();
     if (!List.of(table.rowType.fieldNames()).containsAll(columns)) {
@@ -29,11 +31,21 @@ record Partitions(List<String> columns) implements Serializable {
               + columns
               + " cannot be overwritten dynamically: give a condition, as with REPLACE WHERE");
     }
+    for (String column : columns) {
+      DataType wanted = table.rowType.apply(column).dataType();
+      DataType type = given.getFieldIndex(column).isEmpty() ? null : given.apply(column).dataType();
+      if (!wanted.equals(type)
+          && !(wanted instanceof IntegralType && type instanceof IntegralType)) {
+        throw new InvalidInputException(
+            "a dynamic overwrite of \"%s\" must give its partition column \"%s\" as %s"
+                .formatted(table, column, wanted.sql()));
+      }
+    }
     return new Partitions(columns);
   }
 
   /** The rows of all the partitions that these tasks have met. */
-  Where range(LakeTable table, WriterCommitMessage[] shares) {
+  Where range(LakeTable table, StructType given, WriterCommitMessage[] shares) {
     var conditions = new Conditions(table.loaded);
     return Where.or(
         Stream.of(shares)
@@ -42,7 +54,7 @@ record Partitions(List<String> columns) implements Serializable {
             .map(
                 values ->
                     conditions
-                        .convert(equalities(table, values))
+                        .convert(equalities(given, values))
                         .orElseThrow(
                             () ->
                                 new InvalidInputException(
@@ -50,11 +62,10 @@ record Partitions(List<String> columns) implements Serializable {
             .toArray(Where[]::new));
   }
 
-  private Predicate[] equalities(LakeTable table, List<Object> values) {
+  private Predicate[] equalities(StructType given, List<Object> values) {
     var all = new Predicate[columns.size()];
     for (int at = 0; at < all.length; at++) {
-      var value =
-          new LiteralValue<>(values.get(at), table.rowType.apply(columns.get(at)).dataType());
+      var value = new LiteralValue<>(values.get(at), given.apply(columns.get(at)).dataType());
       all[at] = new Predicate("<=>", new Expression[] {Definitions.column(columns.get(at)), value});
     }
     return all;

@@ -20,6 +20,9 @@ final class Query {
   private static final Map<QueryPlanningTracker, Map<Address, Query>> PLANNING =
       new WeakHashMap<>();
 
+  /** The thread that plans it. */
+  final Thread planner = Thread.currentThread();
+
   private final Address address;
   private final Set<String> names = new HashSet<>();
   private Snapshot snapshot;

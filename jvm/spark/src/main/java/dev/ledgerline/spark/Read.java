@@ -20,8 +20,8 @@ record Read(LakeTable table, Query query, Where range) {
     return table.isPresentOf(other);
   }
 
-  /** Whether it meant the present rows of any table in the lake of this one. */
-  boolean isBeside(LakeTable other) {
-    return table.isPresentBeside(other);
+  /** Whether it meant the present rows of any table in this lake. */
+  boolean isIn(Address lake) {
+    return table.isPresentIn(lake);
   }
 }

@@ -22,8 +22,9 @@ import scala.collection.immutable.IndexedSeq;
 import scala.collection.immutable.Seq;
 
 /**
- * The top of a query that reads a lake. It passes the rows on, and tells {@link Lineage} what is
- * behind their RDD. That RDD's parents show neither a broadcast join nor a subquery.
+ * The top of a query that reads a lake. It passes the rows on, and tells {@link DriverReads} and
+ * {@link Lineage} what is behind them and their RDD. That RDD's parents show neither a broadcast
+ * join nor a subquery.
  */
 public final class TracedRows extends SparkPlan {
   private static final long serialVersionUID = 1L;
@@ -74,27 +75,32 @@ public final class TracedRows extends SparkPlan {
       rows = context.parallelize(List.<InternalRow>of(), 1).rdd().retag(InternalRow.class);
     }
     Lineage.note(rows, AdaptivePlans.whole(this));
+    return given(rows);
+  }
+
+  private <T> T given(T rows) {
+    DriverReads.note(session(), Lineage.of(AdaptivePlans.whole(this)));
     return rows;
   }
 
   @Override
   public InternalRow[] executeCollect() {
-    return child.executeCollect();
+    return given(child.executeCollect());
   }
 
   @Override
   public InternalRow[] executeTake(int count) {
-    return child.executeTake(count);
+    return given(child.executeTake(count));
   }
 
   @Override
   public InternalRow[] executeTail(int count) {
-    return child.executeTail(count);
+    return given(child.executeTail(count));
   }
 
   @Override
   public Iterator<InternalRow> executeToIterator() {
-    return child.executeToIterator();
+    return given(child.executeToIterator());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.ledgerline.spark;
 
+import dev.ledgerline.InvalidInputException;
 import dev.ledgerline.Snapshot;
 import dev.ledgerline.TableView;
 import java.time.Instant;
@@ -42,6 +43,20 @@ final class Triggers {
               .computeIfAbsent(source.table.address, it -> new Triggers());
       triggers.sources.add(source);
       return triggers;
+    }
+  }
+
+  /** Fails if this thread's run follows a table in which it replaces rows. */
+  static void refuseToFollow(LakeTable written) {
+    synchronized (RUNS) {
+      if (RUNS.getOrDefault(run(), Map.of()).values().stream()
+          .flatMap(it -> it.sources.stream())
+          .anyMatch(it -> it.table.isPresentOf(written))) {
+        throw new InvalidInputException(
+            ("this stream follows \"%s\" and replaces rows of it, so it could undo others' writes. "
+                    + "Write to another table, or update this one in a batch query")
+                .formatted(written));
+      }
     }
   }
 

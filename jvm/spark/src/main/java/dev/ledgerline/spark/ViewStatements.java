@@ -127,7 +127,8 @@ final class ViewStatements extends Rule<LogicalPlan> {
     asked.comment().foreach(it -> properties.put("comment", it));
     properties.put(LakeViews.QUERY_COLUMNS, queryColumns(query.schema(), asked));
     String text = asked.originalText().get();
-    properties.put(ViewStars.PROPERTY, ViewStars.property(text, asked.query(), state.analyzer()));
+    properties.put(
+        ViewStars.PROPERTY, ViewStars.property(text, asked.query(), query, state.analyzer()));
     String catalog = state.catalogManager().currentCatalog().name();
     var saved =
         new SqlView(

@@ -103,6 +103,7 @@ class InputsTest extends WithSpark {
           Table table = table("t", Fixtures.KEYED, 1, 10);
           copy.apply(spark.sql(ADD_ONE)).createOrReplaceTempView("copy");
           assertThat(sql("SELECT * FROM copy")).containsExactly("1 11");
+          forgetReads();
           write(table::upsert, 1, 500);
           String label = " -- " + name;
           refuses("INSERT OVERWRITE t SELECT * FROM copy" + label, "unpersist");
@@ -159,6 +160,7 @@ class InputsTest extends WithSpark {
           (name, copy) -> {
             copy.apply(spark.sql(query)).createOrReplaceTempView("copy");
             sql("SELECT * FROM copy");
+            forgetReads();
             write(table::upsert, 2, table.version());
             refuses("INSERT OVERWRITE t TABLE copy -- " + name + " of " + query, "unpersist");
             spark.catalog().clearCache();
@@ -286,6 +288,7 @@ class InputsTest extends WithSpark {
             "SELECT DISTINCT * FROM absent UNION ALL SELECT id, 1 FROM range(3, 4)")) {
       Dataset<Row> rows = spark.sql(query);
       spark.createDataFrame(rows.javaRDD(), rows.schema()).createOrReplaceTempView("copy");
+      forgetReads();
       write(table::upsert, 3, 500);
       refuses("INSERT OVERWRITE t TABLE copy -- " + query, "unpersist");
       refuses("INSERT INTO t WITH (onDuplicateKey = 'replace') TABLE copy", "ConflictException");

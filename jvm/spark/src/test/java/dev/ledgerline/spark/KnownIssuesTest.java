@@ -1,36 +1,47 @@
 package dev.ledgerline.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.Fixtures;
+import dev.ledgerline.SqlView;
 import dev.ledgerline.Table;
-import org.apache.spark.api.java.JavaSparkContext;
+import java.util.List;
+import java.util.Map;
+import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
-import org.apache.spark.sql.api.java.UDF0;
-import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.streaming.Trigger;
 import org.junit.jupiter.api.Test;
 
-/** Each test names the wrong row. No format sees the values that pass through a program. */
+/** Expected failures. Each asserts the right row, and names the wrong one that it gets. */
 class KnownIssuesTest extends WithSpark {
-  @Test
-  void rowsThatWereCollectedUndoAWrite() {
-    Table table = table("t", Fixtures.KEYED, 1, 10);
-    Dataset<Row> rows = spark.table("t");
-    spark.createDataFrame(rows.collectAsList(), rows.schema()).createOrReplaceTempView("copy");
-    write(table::upsert, 1, 500);
-    sql("INSERT OVERWRITE t TABLE copy");
-    assertThat(Fixtures.rows(table)).as("a refusal would leave 1 500").containsExactly("1 10");
+  private static void failsToBe(String right, List<String> found, String wrong) {
+    assertThatThrownBy(() -> assertThat(found).containsExactly(right))
+        .hasMessageContaining("[\"" + wrong + "\"]");
   }
 
   @Test
-  void aValueThatWasBroadcastUndoesAWrite() {
+  void aStarInTheViewOfAnotherProgramKeepsItsColumns() {
+    sql("CREATE TABLE s AS SELECT 1L AS id, 10L AS kg");
+    var texts = Map.of("spark", "SELECT * FROM s AS z (id, kg)");
+    lake.saveView(
+        "v", new SqlView(Fixtures.PAIRS, texts, null, List.of("default"), Map.of()), false);
+    sql("REPLACE TABLE s AS SELECT kg, id FROM s");
+    failsToBe("1 10", sql("TABLE v"), "10 1");
+  }
+
+  @Test
+  void aValueThatWasCollectedBeforeItsStreamBeganUndoesNoWrite() throws Exception {
     Table table = table("t", Fixtures.KEYED, 1, 10);
-    var context = JavaSparkContext.fromSparkContext(spark.sparkContext());
-    var kg = context.broadcast(spark.table("t").first().getLong(1));
-    spark.udf().register("known", (UDF0<Long>) kg::value, DataTypes.LongType);
+    table("log", Fixtures.KEYED, 1, 1);
+    long kg = spark.table("t").first().getLong(1);
     write(table::upsert, 1, 500);
-    sql("INSERT OVERWRITE t SELECT 1, known() + 1");
-    assertThat(Fixtures.rows(table)).as("a refusal would leave 1 500").containsExactly("1 11");
+    VoidFunction2<Dataset<Row>, Long> add =
+        (batch, id) -> sql("UPDATE t SET kg = %d".formatted(kg + 1));
+    var stream = spark.readStream().table("log").writeStream().foreachBatch(add);
+    catchThrowable(stream.trigger(Trigger.AvailableNow()).start()::awaitTermination);
+    failsToBe("1 500", Fixtures.rows(table), "1 11");
   }
 }

@@ -130,6 +130,7 @@ class ModelTest extends WithSpark {
         .trigger(Trigger.AvailableNow())
         .toTable("t")
         .awaitTermination();
+    forgetReads();
   }
 
   private void run(Way way, List<Change> batch, List<String> given) throws Exception {

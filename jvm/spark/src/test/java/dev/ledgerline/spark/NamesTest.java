@@ -87,6 +87,13 @@ class NamesTest extends WithSpark {
             "SELECT 1 AS a, 2 AS b UNION SELECT * FROM s",
             "SELECT 1 AS a, 2 AS b UNION TABLE lake.default.s",
             "SELECT 1 AS a, 2 AS b UNION SELECT * FROM s TIMESTAMP AS OF now()",
+            "SELECT a, b FROM (SELECT 1 AS a, 2 AS b UNION TABLE s)",
+            "SELECT a, b FROM (SELECT 1 AS a, 2 AS b UNION FROM s |> WHERE a = 1)",
+            "SELECT a, b FROM (SELECT 1 AS a, 2 AS b INTERSECT TABLE s)",
+            "SELECT DISTINCT a, b FROM s WHERE hash(*) = hash(1, 2)",
+            "SELECT DISTINCT a, b FROM s, LATERAL (SELECT hash(s.*) h) WHERE h = hash(1, 2)",
+            "SELECT DISTINCT a, b FROM s NATURAL JOIN range(5, 6)",
+            "SELECT DISTINCT x, y FROM (WITH w (x, y) AS (TABLE s) TABLE w)",
             "SELECT DISTINCT * FROM s",
             "SELECT DISTINCT x, y FROM s AS z (x, y)",
             "SELECT DISTINCT x, y FROM plain AS z (x, y)",
@@ -112,6 +119,73 @@ class NamesTest extends WithSpark {
     sql("CREATE VIEW among AS SELECT a FROM s WHERE a IN (SELECT * FROM u)");
     sql("ALTER TABLE u RENAME COLUMN a TO z");
     refuses("TABLE among", "UNRESOLVED_COLUMN");
+  }
+
+  @Test
+  void aViewThatSpreadsMovedFieldsIsRefused() {
+    String struct = "SELECT named_struct(%s) AS p, array(named_struct(%1$s)) AS list, 3 AS n";
+    sql("CREATE TABLE s AS " + struct.formatted("'a', 1, 'b', 2"));
+    sql("CREATE VIEW star AS SELECT 1 AS a, 2 AS b UNION SELECT p.* FROM s");
+    sql("CREATE VIEW spread AS SELECT a, b FROM s LATERAL VIEW inline(list) x AS a, b");
+    sql("CREATE VIEW named AS SELECT p.a, p.b FROM s");
+    sql("REPLACE TABLE s AS SELECT n, list, p FROM s");
+    for (String view : List.of("star", "spread", "named")) {
+      assertThat(sql("TABLE " + view)).containsExactly("1 2");
+    }
+    sql("REPLACE TABLE s AS " + struct.formatted("'b', 2, 'a', 1"));
+    refuses("TABLE star", "has other fields now");
+    refuses("TABLE spread", "has other fields now");
+    assertThat(sql("TABLE named")).containsExactly("1 2");
+    refuses("CREATE VIEW v AS SELECT * FROM IDENTIFIER('s' || '')", "over IDENTIFIER");
+  }
+
+  @Test
+  void aNameDoesNotPassBetweenQueries() {
+    sql("CREATE TABLE s AS SELECT 1 AS id, 5 AS kg, 7 AS n");
+    sql("CREATE TABLE u AS SELECT 1 AS id, 0 AS kg");
+    String view =
+        "CREATE VIEW %s AS SELECT id FROM s WHERE EXISTS (SELECT 1 FROM u WHERE u.id = s.id AND %s)";
+    sql(view.formatted("own", "kg = 5"));
+    sql(view.formatted("taken", "n = 7"));
+    sql("REPLACE TABLE u AS SELECT 0L AS kg, 1L AS id");
+    assertThat(sql("TABLE own")).isEmpty();
+    assertThat(sql("TABLE taken")).containsExactly("1");
+    sql("REPLACE TABLE u AS SELECT 1 AS id, 0 AS n");
+    refuses("TABLE own", "a name has passed");
+    refuses("TABLE taken", "a name has passed");
+  }
+
+  @Test
+  void aViewChangesNoValueToKeepItsTypes() {
+    sql("CREATE TABLE s AS SELECT 0.5D AS x, 1L AS n, 1L AS m");
+    List.of("x", "n", "m").forEach(it -> sql("CREATE VIEW %s AS SELECT %1$s FROM s".formatted(it)));
+    sql("REPLACE TABLE s AS SELECT 9007199254740993L AS x, now() AS n, 2 AS m");
+    refuses("TABLE x", "is now of the type BIGINT");
+    refuses("TABLE n", "is now of the type TIMESTAMP");
+    assertThat(sql("TABLE m")).containsExactly("2");
+  }
+
+  @Test
+  void aFrameFromBeforeTheReplaceCountsNothing() {
+    sql("CREATE TABLE s (id BIGINT, kg BIGINT NOT NULL)");
+    var old = spark.table("s");
+    sql("ALTER TABLE s ADD COLUMN n INT");
+    assertThat(old.count()).isZero();
+    sql("REPLACE TABLE s AS SELECT 1L AS id, CAST(NULL AS BIGINT) AS kg");
+    for (var rows :
+        List.of(old.selectExpr("count(kg)"), old.where("kg IS NULL").groupBy().count())) {
+      assertThatThrownBy(rows::collect).hasStackTraceContaining("has been replaced");
+    }
+  }
+
+  @Test
+  void aNameThatMayMeanChangesIsRefused() {
+    sql("CREATE NAMESPACE raw");
+    sql("CREATE TABLE raw.orders AS SELECT 1L AS id");
+    write(lake.createTable("raw.orders.changes", Fixtures.PAIRS)::append, 7, 70);
+    refuses("TABLE raw.orders.changes", "names both");
+    assertThat(sql("SELECT id FROM default.`raw.orders.changes`")).containsExactly("7");
+    assertThat(sql("SELECT id FROM default.`raw.orders`.changes")).containsExactly("1");
   }
 
   @Test

@@ -51,6 +51,7 @@ class RddCheckpointsTest extends WithSpark {
     JavaRDD<Row> rows = way.cut(spark.sql(query).javaRDD());
     System.gc();
     spark.createDataFrame(rows, spark.table("t").schema()).createOrReplaceTempView("copy");
+    forgetReads();
   }
 
   @ParameterizedTest

@@ -40,6 +40,88 @@ class StreamsTest extends WithSpark {
     writer.trigger(Trigger.AvailableNow()).toTable("b").awaitTermination();
   }
 
+  private void goTo(String name) {
+    spark = session(folder);
+    spark.conf().set("spark.sql.catalog.lake.uri", folder.resolve(name).toString());
+  }
+
+  private void drainToFiles() throws Exception {
+    copy("live")
+        .trigger(Trigger.AvailableNow())
+        .start(folder.resolve("files").toString())
+        .awaitTermination();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noAppendIsSkippedAfterGoingBackToTheBackup(boolean isBehind) throws Exception {
+    Table source = table("a", TableOptions.DEFAULT, 1, 10);
+    command("backup " + folder.resolve("backup"));
+    write(source::append, 2, 20);
+    if (!isBehind) {
+      command("backup " + folder.resolve("backup"));
+    }
+    drainToFiles();
+    goTo("backup");
+    for (int id = 7; id <= 8; id++) {
+      sql("INSERT INTO a VALUES (%d, 0)".formatted(id));
+      if (isBehind) {
+        assertThatThrownBy(this::drainToFiles).hasStackTraceContaining("ExpiredException");
+      } else {
+        drainToFiles();
+      }
+    }
+    if (isBehind) {
+      // The refusals have left the checkpoint as it was.
+      goTo("lake");
+      write(source::append, 3, 30);
+      drainToFiles();
+    }
+    assertThat(spark.read().parquet(folder.resolve("files").toString()).count())
+        .isEqualTo(isBehind ? 3 : 4);
+  }
+
+  @Test
+  void aSinkWhoseTableHasNoneOfItsBatchesIsRefused() throws Exception {
+    table("a", TableOptions.DEFAULT, 1, 10);
+    table("b", TableOptions.DEFAULT);
+    command("backup " + folder.resolve("backup"));
+    drain(copy("live"));
+    goTo("backup");
+    sql("INSERT INTO a VALUES (2, 20)");
+    assertThatThrownBy(() -> drain(copy("live")))
+        .hasMessageContaining("has no batch of this query");
+    assertThat(sql("TABLE b")).isEmpty();
+    drain(copy("live").option("replayAs", "again"));
+    assertThat(sql("TABLE b")).containsExactly("2 20");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "lake.default.b.changes"})
+  void aStreamIntoItsOwnTableUndoesNoWrite(String source) throws Exception {
+    Table table = table("b", Fixtures.KEYED, 1, 10);
+    Dataset<Row> rows = spark.readStream().table(source).selectExpr("id", "kg + 1 AS kg");
+    assertThatThrownBy(() -> drain(writer(rows, "sink")))
+        .hasMessageContaining("this stream follows");
+    for (boolean races : List.of(false, true)) {
+      VoidFunction2<Dataset<Row>, Long> upsert =
+          (batch, id) -> {
+            if (races) {
+              write(table::upsert, 1, 500);
+            }
+            batch.limit(1).writeTo("b").option("onDuplicateKey", "replace").append();
+          };
+      var query =
+          writer(rows, "" + races).foreachBatch(upsert).trigger(Trigger.AvailableNow()).start();
+      if (races) {
+        assertThatThrownBy(query::awaitTermination).hasStackTraceContaining("forget_reads");
+      } else {
+        query.awaitTermination();
+      }
+      assertThat(Fixtures.rows(table)).containsExactly(races ? "1 500" : "1 11");
+    }
+  }
+
   @Test
   void onlyARepeatOfTheLastBatchPassesForAReplay() throws Exception {
     Table source = table("a", TableOptions.DEFAULT, 1, 10);

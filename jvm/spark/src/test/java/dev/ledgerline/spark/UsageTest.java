@@ -77,7 +77,8 @@ class UsageTest extends WithSpark {
             "DELETE FROM t WHERE id % 2 = 1",
             "TRUNCATE TABLE t",
             "INSERT OVERWRITE t VALUES (4, 40)",
-            "REPLACE TABLE t AS SELECT 4L id, 40L kg")) {
+            "REPLACE TABLE t AS SELECT 4L id, 40L kg",
+            "REPLACE TABLE t AS SELECT 4 id")) {
       refuses(statement, "adopted-rule.delta.appendOnly");
     }
     assertThat(sql("SELECT * FROM t")).containsExactly("1 10", "2 20", "3 30");

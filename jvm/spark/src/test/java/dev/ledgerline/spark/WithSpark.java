@@ -74,6 +74,11 @@ abstract class WithSpark {
     return rows(spark.sql(statement));
   }
 
+  /** Leaves a write to be judged by its own inputs, whatever the test has looked at. */
+  void forgetReads() {
+    spark.sql("CALL lake.forget_reads()");
+  }
+
   static List<String> rows(Dataset<Row> frame) {
     return frame.collectAsList().stream().map(it -> it.mkString(" ")).sorted().toList();
   }
