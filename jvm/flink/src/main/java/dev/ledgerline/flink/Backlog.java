@@ -1,6 +1,7 @@
 package dev.ledgerline.flink;
 
 import java.io.Serializable;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 
@@ -9,8 +10,9 @@ import java.util.Map;
  *
  * @param table the table's id
  * @param through the last version that has been cut into pieces, or null if none has
+ * @param time that of the commit which made that version; or null, as from an earlier release
  * @param pieces those that no subtask has been given
  * @param snapshot the versions of its {@link JobSnapshot}, or null
  */
-record Backlog(long table, Long through, List<Piece> pieces, Map<Long, Long> snapshot)
+record Backlog(long table, Long through, Instant time, List<Piece> pieces, Map<Long, Long> snapshot)
     implements Serializable {}

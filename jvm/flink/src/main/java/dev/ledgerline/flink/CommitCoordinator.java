@@ -6,9 +6,11 @@ import dev.ledgerline.flink.Messages.Status;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.flink.runtime.operators.coordination.CoordinationRequest;
 import org.apache.flink.runtime.operators.coordination.CoordinationRequestHandler;
 import org.apache.flink.runtime.operators.coordination.CoordinationResponse;
@@ -17,7 +19,7 @@ import org.apache.flink.runtime.operators.coordination.OperatorEvent;
 
 /**
  * A sink's way to the {@link Committer} that all the job's sinks of its lake share. Its only state
- * is the {@link JobSnapshot} of an {@link OwnRead}.
+ * is the {@link JobSnapshot} of an {@link OwnRead} or a {@link Premise}.
  */
 final class CommitCoordinator implements OperatorCoordinator, CoordinationRequestHandler {
   /** Flink gives up on a request after ten seconds, so a long commit is asked after again. */
@@ -29,10 +31,15 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
   private final Target target;
   private final Map<UUID, ByteArrayOutputStream> transfers = new HashMap<>();
 
-  /** Both are null unless the sink's query reads the table that it writes or replaces. */
+  /** Null unless the sink's query reads the table that it writes or replaces. */
   private final OwnRead read;
 
+  /** Its scans of other tables that are serializable. */
+  private final List<Reading> others;
+
+  /** Null unless it has either. */
   private final JobSnapshot snapshot;
+
   private JointEnd end;
   private Committer committer;
 
@@ -41,12 +48,15 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
 
   private record Key(String address) {}
 
-  CommitCoordinator(Context context, Target target, OwnRead read, JointEnd end) {
+  CommitCoordinator(
+      Context context, Target target, OwnRead read, List<Reading> others, JointEnd end) {
     this.end = end;
     this.context = context;
     this.target = target;
     this.read = read;
-    snapshot = read == null ? null : JobSnapshot.hold(context, read.scans().get(0));
+    this.others = others;
+    List<Reading> scans = read == null ? others : read.scans();
+    snapshot = scans.isEmpty() ? null : JobSnapshot.hold(context, scans.get(0));
   }
 
   @Override
@@ -119,6 +129,15 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
     return snapshot.versions().get(read.table().id());
   }
 
+  /** A scan that has yet to start has given no rows. */
+  private List<Premise> premises() {
+    Map<Long, Long> versions = snapshot == null ? Map.of() : snapshot.versions();
+    return Stream.concat(others.stream(), readsItsTable() ? read.scans().stream() : Stream.empty())
+        .filter(it -> versions.containsKey(it.target().destination().id()))
+        .map(it -> new Premise(it, versions.get(it.target().destination().id())))
+        .toList();
+  }
+
   private void gather(Messages.Piece piece) {
     transfers
         .computeIfAbsent(piece.transfer(), it -> new ByteArrayOutputStream())
@@ -132,7 +151,7 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
           Progress.fromBytes(transfers.remove(offer.last().transfer()).toByteArray());
       var part =
           new Saver.Part(
-              target.destination(), progress, read, readsItsTable() ? versionRead() : null);
+              target.destination(), progress, premises(), readsItsTable() ? versionRead() : null);
       return committer.offer(context.getOperatorId(), offer.checkpoint(), offer.isRestored(), part);
     } catch (IOException error) {
       return new Answer(Status.FAILED, error.toString());

@@ -61,6 +61,7 @@ final class CommitOperator extends AbstractStreamOperator<Void>
   private final UUID run;
   private final Long replayFrom;
   private final boolean onlyResumes;
+  private final Followed followed;
   private final transient List<Staged> staged = new ArrayList<>();
 
   /** The last sequence in each checkpoint that it has offered. */
@@ -84,7 +85,8 @@ final class CommitOperator extends AbstractStreamOperator<Void>
       OwnRead read,
       UUID run,
       Long replayFrom,
-      boolean onlyResumes) {
+      boolean onlyResumes,
+      Followed followed) {
     super(parameters);
     this.target = target;
     this.made = made;
@@ -92,6 +94,7 @@ final class CommitOperator extends AbstractStreamOperator<Void>
     this.run = run;
     this.replayFrom = replayFrom;
     this.onlyResumes = onlyResumes;
+    this.followed = followed;
   }
 
   @Override
@@ -154,6 +157,9 @@ final class CommitOperator extends AbstractStreamOperator<Void>
 
   @Override
   public void open() throws Exception {
+    if (made == null) {
+      followed.note(target);
+    }
     if (takesCheckpoints()) {
       offer(restored, true);
       save(restored);
@@ -235,6 +241,7 @@ final class CommitOperator extends AbstractStreamOperator<Void>
         && createdAt == null
         && (hasEnded || !made.awaitsEnd() && progress.last() != Progress.NONE)) {
       made.create(target);
+      followed.note(target);
       createdAt = checkpoint;
     }
     // Rows that may conflict are saved all at once, so that their query can be run again.

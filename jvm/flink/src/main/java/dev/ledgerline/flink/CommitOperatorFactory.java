@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.ObjectOutputStream;
+import java.util.List;
 import java.util.UUID;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.runtime.jobgraph.OperatorID;
@@ -21,6 +22,10 @@ final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
   private final Target target;
   private final NewTable made;
   private final OwnRead read;
+
+  @SuppressWarnings("serial") // An immutable list.
+  private final List<Reading> premises;
+
   private final Long replayFrom;
   private final boolean onlyResumes;
   private final boolean isBounded;
@@ -28,6 +33,8 @@ final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
 
   /** Whether {@link LakeJobs#check} has seen its job. */
   boolean isChecked;
+
+  Followed followed = Followed.NOTHING;
 
   /** A job's id alone will not do for a new writer's name, as a deployment may fix it. */
   private final UUID plan = UUID.randomUUID();
@@ -39,6 +46,7 @@ final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
       Target target,
       NewTable made,
       OwnRead read,
+      List<Reading> premises,
       Long replayFrom,
       boolean onlyResumes,
       boolean isBounded,
@@ -46,6 +54,7 @@ final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
     this.target = target;
     this.made = made;
     this.read = read;
+    this.premises = premises;
     this.replayFrom = replayFrom;
     this.onlyResumes = onlyResumes;
     this.isBounded = isBounded;
@@ -86,7 +95,8 @@ final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
     LakeJobs.requireChecked(isChecked);
     JobID job = parameters.getContainingTask().getEnvironment().getJobID();
     UUID run = UUID.nameUUIDFromBytes((plan + "/" + job).getBytes(UTF_8));
-    return (T) new CommitOperator(parameters, target, made, read, run, replayFrom, onlyResumes);
+    return (T)
+        new CommitOperator(parameters, target, made, read, run, replayFrom, onlyResumes, followed);
   }
 
   @Override
@@ -96,14 +106,15 @@ final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
 
   @Override
   public OperatorCoordinator.Provider getCoordinatorProvider(String name, OperatorID id) {
-    return new Provider(id, target, read, end);
+    return new Provider(id, target, read, premises, end);
   }
 
-  private record Provider(OperatorID getOperatorId, Target target, OwnRead read, JointEnd end)
+  private record Provider(
+      OperatorID getOperatorId, Target target, OwnRead read, List<Reading> premises, JointEnd end)
       implements OperatorCoordinator.Provider {
     @Override
     public OperatorCoordinator create(OperatorCoordinator.Context context) {
-      return new CommitCoordinator(context, target, read, end);
+      return new CommitCoordinator(context, target, read, premises, end);
     }
   }
 }

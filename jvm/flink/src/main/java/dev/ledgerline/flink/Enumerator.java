@@ -1,11 +1,15 @@
 package dev.ledgerline.flink;
 
 import dev.ledgerline.Changes;
+import dev.ledgerline.ExpiredException;
 import dev.ledgerline.InterruptedCallException;
 import dev.ledgerline.Lake;
+import dev.ledgerline.LedgerlineException;
+import dev.ledgerline.NotFoundException;
 import dev.ledgerline.Subscription;
 import dev.ledgerline.TableView;
 import java.io.Serializable;
+import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -17,12 +21,15 @@ import org.apache.flink.api.connector.source.SplitEnumerator;
 import org.apache.flink.api.connector.source.SplitEnumeratorContext;
 import org.apache.flink.runtime.execution.SuppressRestartsException;
 import org.apache.flink.runtime.operators.coordination.OperatorCoordinator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Cuts a version into pieces, and then the changes after it, and gives a subtask one when it asks.
  * It looks for more only when it has none left, so a slow job's state stays small.
  */
 final class Enumerator implements SplitEnumerator<Piece, Backlog> {
+  private static final Logger LOG = LoggerFactory.getLogger(Enumerator.class);
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Reading reading;
@@ -36,6 +43,13 @@ final class Enumerator implements SplitEnumerator<Piece, Backlog> {
   private final Queue<Piece> pieces = new PriorityQueue<>(Piece.ORDER);
   private final Set<Integer> idle = new LinkedHashSet<>();
   private Long through;
+
+  /** The last place that it has stored or may store, which is no earlier than {@link #through}. */
+  private Long placed;
+
+  /** The time of that version's commit, or null if an earlier release stored it. */
+  private Instant placedAt;
+
   private boolean isLooking;
   private Lake lake;
   private volatile Subscription subscription;
@@ -50,6 +64,8 @@ final class Enumerator implements SplitEnumerator<Piece, Backlog> {
     this.context = context;
     table = backlog.table();
     through = backlog.through();
+    placed = through;
+    placedAt = backlog.time();
     pieces.addAll(backlog.pieces());
     job = (OperatorCoordinator.Context) Operators.read(context, "operatorCoordinatorContext");
     snapshot = reading.scans() == null ? null : JobSnapshot.hold(job, reading);
@@ -63,7 +79,22 @@ final class Enumerator implements SplitEnumerator<Piece, Backlog> {
     reading.requireTable(table);
     CheckpointOrder.keep(job);
     lake = reading.target().open();
+    if (through != null) {
+      checkPlace();
+    }
     advance();
+  }
+
+  /** After a return to a backup, its version may be another commit's. */
+  private void checkPlace() {
+    try {
+      reading.table(lake).checkPlace(placed, placedAt);
+    } catch (ExpiredException lost) {
+      throw reading.refusal(
+          "has read commits that its table no longer has. " + Reading.AFRESH, lost);
+    } catch (NotFoundException dropped) {
+      throw reading.explain(dropped);
+    }
   }
 
   @Override
@@ -115,7 +146,7 @@ final class Enumerator implements SplitEnumerator<Piece, Backlog> {
     try (TableView view = start.view(reading.table(lake))) {
       // At an earlier time, the name may have been another table's.
       reading.requireTable(view.destination().id());
-      return backlog(reading.cut(view), view.version(), view.version());
+      return backlog(reading.cut(lake, view), view.version(), view.version(), view.timestamp());
     }
   }
 
@@ -127,20 +158,24 @@ final class Enumerator implements SplitEnumerator<Piece, Backlog> {
     }
     try (Changes changes = subscription.next()) {
       changes.requireUniqueKeys();
-      return backlog(reading.cut(changes), after, changes.through());
+      long last = changes.through();
+      return backlog(reading.cut(changes), after, last, reading.table(lake).timeOf(last));
     }
   }
 
-  private Backlog backlog(List<? extends Serializable> splits, long after, long last) {
+  private Backlog backlog(
+      List<? extends Serializable> splits, long after, long last, Instant time) {
     Piece.Terms terms = reading.terms();
     IntFunction<Piece> piece = at -> new Piece(splits.get(at), terms, after, last, at, 0);
     return new Backlog(
-        table, last, IntStream.range(0, splits.size()).mapToObj(piece).toList(), null);
+        table, last, time, IntStream.range(0, splits.size()).mapToObj(piece).toList(), null);
   }
 
   private void found(Backlog more, Throwable error) {
     if (error == null) {
       through = more.through();
+      placed = through;
+      placedAt = more.time();
       pieces.addAll(more.pieces());
     } else if (error instanceof InterruptedCallException) {
       // Flink is closing it.
@@ -159,18 +194,31 @@ final class Enumerator implements SplitEnumerator<Piece, Backlog> {
     if (hasEnded()) {
       lastCheckpoint = Math.min(lastCheckpoint, checkpoint);
     }
+    passQuietCommits();
     return new Backlog(
-        table, reached(), List.copyOf(pieces), snapshot == null ? null : snapshot.versions());
+        table,
+        placed,
+        placedAt,
+        List.copyOf(pieces),
+        snapshot == null ? null : snapshot.versions());
   }
 
   /** It takes in later commits that changed no row, or a compaction would make it expire. */
-  private Long reached() {
+  private void passQuietCommits() {
     if (subscription == null) {
-      return through;
+      return;
     }
     // In this order, since another thread may be finding changes that are not yet cut.
     long passed = subscription.passed();
-    return subscription.version() == through ? passed : through;
+    if (subscription.version() == through && (passed > placed || placedAt == null)) {
+      try {
+        placedAt = reading.table(lake).timeOf(passed);
+        placed = passed;
+      } catch (LedgerlineException error) {
+        // The earlier place is as right, and the next checkpoint tries again.
+        LOG.warn("The source for {} stays at version {}", reading.name(), placed, error);
+      }
+    }
   }
 
   /** Sinks are told of a checkpoint when this is, so they are given until the next to commit it. */

@@ -20,8 +20,10 @@ enum Hazard {
   EVENT_TIME_CONDITIONS,
   UNEQUAL_BRANCHES,
   CYCLES,
+  SPLIT_SOURCES,
+  UNKNOWN_OPERATORS,
 
-  /** This one is not refused, but avoided at a cost. */
+  /** This one is avoided at a cost, and refused only where it cannot be. */
   UNORDERED_ROWS;
 
   private static final ConfigOption<List<String>> ALLOWED =

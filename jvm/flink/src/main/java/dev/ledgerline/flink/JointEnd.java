@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.flink.configuration.BatchExecutionOptions;
 import org.apache.flink.runtime.jobgraph.JobType;
 import org.apache.flink.runtime.operators.coordination.OperatorCoordinator;
@@ -128,6 +129,8 @@ record JointEnd(int sinks, boolean isBatch, String readTable, boolean mayPart)
 
   /** A table takes one writer in a transaction, so the first of its sinks saves for the others. */
   private static Saver.Part together(Saver.Part first, Saver.Part other) {
-    return new Saver.Part(first.destination(), first.progress().with(other.progress()));
+    var premises = Stream.concat(first.premises().stream(), other.premises().stream()).toList();
+    return new Saver.Part(
+        first.destination(), first.progress().with(other.progress()), premises, null);
   }
 }

@@ -130,14 +130,16 @@ public final class LakeSink {
     Target target;
     Layout layout;
     Schema schema;
+    List<Reading> premises;
+    var query = new Upstream(rows.getTransformation());
     try (Lake lake = Lake.open(uri, options)) {
       Destination destination = destination(lake, type);
       layout = Layout.of(type, columns, destination.settings(lake).key());
       destination.check(lake, layout.schema());
       target = new Target(uri, options, lake.address(), destination);
       schema = destination.schema(lake);
+      premises = query.isBounded() ? Premise.scans(query, target, lake) : List.of();
     }
-    var query = new Upstream(rows.getTransformation());
     NewTable made = settings == null ? null : newTable(target, query);
     if (made == null && layout.isKeyed() && !query.isBounded()) {
       OwnRead.refuseInEndless(query, target);
@@ -161,6 +163,7 @@ public final class LakeSink {
                     target,
                     made,
                     read,
+                    premises,
                     replayFrom,
                     onlyResumes,
                     query.isBounded(),

@@ -3,10 +3,6 @@ package dev.ledgerline.flink;
 import dev.ledgerline.ConflictException;
 import dev.ledgerline.Destination;
 import dev.ledgerline.InvalidInputException;
-import dev.ledgerline.Lake;
-import dev.ledgerline.TableView;
-import dev.ledgerline.TransactionTable;
-import dev.ledgerline.Where;
 import java.io.Serializable;
 import java.util.List;
 
@@ -47,20 +43,8 @@ record OwnRead(List<Reading> scans) implements Serializable {
     return scans.get(0).target().destination();
   }
 
-  /** The same table, whose writes conflict with what the scans of this version have missed. */
-  TransactionTable guard(Lake lake, TransactionTable joined, long version) {
-    try (TableView view = table().table(lake).at(version)) {
-      Where[] ranges =
-          scans.stream()
-              .map(it -> Where.and(it.filtersFor(view.scan()).toArray(Where[]::new)))
-              .toArray(Where[]::new);
-      joined.dependOn(view, Where.or(ranges));
-    }
-    return joined.since(version);
-  }
-
   static String explain(ConflictException conflict) {
-    return "This job has read a table that it writes, and conflicts with a write that it missed."
+    return "This job has read a table that it writes or that is serializable, and conflicts with a write that it missed."
         + " These rows are not saved: run their query again, with no state ("
         + conflict.getMessage()
         + ")";

@@ -14,6 +14,7 @@ import dev.ledgerline.TableView;
 import dev.ledgerline.Where;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.arrow.vector.types.pojo.Schema;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.connector.source.Source;
@@ -121,7 +122,7 @@ record Reading(
     return piece.terms().equals(terms()) || piece.terms().equals(terms(oldRows));
   }
 
-  List<Split> cut(TableView view) {
+  List<Split> cut(Lake lake, TableView view) {
     // Whoever applies changes takes a key for unique, and so does Flink's planner.
     if (follows) {
       view.scan().requireUniqueKeys();
@@ -129,7 +130,8 @@ record Reading(
     if (start.skipsRows()) {
       return List.of();
     }
-    try (TableView planned = view.plannedBy(target.destination(), type.getFieldNames())) {
+    try (TableView planned =
+        view.plannedBy(target.destination(), relied(target.destination().schema(lake)))) {
       Scan scan = planned.scan().columns(type.getFieldNames().toArray(String[]::new));
       for (Where filter : filtersFor(scan)) {
         scan = scan.where(filter);
@@ -146,6 +148,19 @@ record Reading(
         changes.plannedBy(target.destination(), type.getFieldNames(), accepted)) {
       return planned.splits(SPLIT_BYTES);
     }
+  }
+
+  /**
+   * SQL's planner takes today's NOT NULL for true of a past version too, even if it is not read.
+   */
+  private List<String> relied(Schema planned) {
+    var names = new ArrayList<>(type.getFieldNames());
+    if (isSql && !start.equals(Start.LATEST)) {
+      planned.getFields().stream()
+          .filter(it -> !it.isNullable())
+          .forEach(it -> names.add(it.getName()));
+    }
+    return names;
   }
 
   /** Those of its conditions that the table can apply. */
@@ -213,7 +228,7 @@ record Reading(
   @Override
   public SplitEnumerator<Piece, Backlog> createEnumerator(SplitEnumeratorContext<Piece> context) {
     return restoreEnumerator(
-        context, new Backlog(target.destination().id(), null, List.of(), null));
+        context, new Backlog(target.destination().id(), null, null, List.of(), null));
   }
 
   @Override

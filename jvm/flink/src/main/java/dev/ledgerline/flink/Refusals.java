@@ -19,6 +19,15 @@ final class Refusals {
   private static final Pattern RANKS_TIES =
       Step.operator("OverAggregate(?=\\(.*[ _]RANK\\(\\*\\) AS )");
 
+  private static final Pattern OF_SQL = Step.operator("\\w+(?=\\(\\w+=\\[)");
+
+  /** SQL's operators with state whose faults are known, and are mended or refused. */
+  private static final Pattern KNOWN =
+      Step.operator(
+          "\\w*(Group|Window|Over)(Table)?Aggregate|(Interval|Lookup|Temporal|Window)?Join|"
+              + "(Window)?(Rank|Deduplicate)|(Temporal)?Sort|(Sort)?Limit|Match|"
+              + "(Window|Process)TableFunction|ChangelogNormalize|SinkMaterializer|Sink");
+
   private Refusals() {}
 
   static void check(StreamGraph job) {
@@ -27,6 +36,7 @@ final class Refusals {
     }
     for (Submitted step : Submitted.allOf(job).toList()) {
       if (step.touchesLake()) {
+        refuseUnknown(step);
         DisplacedRows.refuse(step);
         refuseTiedRanks(step);
         refuseEventTimes(step);
@@ -34,6 +44,16 @@ final class Refusals {
       }
     }
     refuseCycles(job);
+  }
+
+  private static void refuseUnknown(Submitted step) {
+    if (step.is(OF_SQL) && step.keepsState() && !step.is(KNOWN)) {
+      Hazard.UNKNOWN_OPERATORS.refuse(
+          step.job(),
+          ("Flink's operator %s is not known to keep every row. Turn off the setting that plans it,"
+                  + " such as 'table.optimizer.multi-join.enabled'")
+              .formatted(step.description().replaceAll("(?s)^\\[\\d+]:|\\(.*", "")));
+    }
   }
 
   private static void refuseTiedRanks(Submitted step) {
@@ -101,6 +121,19 @@ final class Refusals {
     }
   }
 
+  private static void noteFollowed(Submitted stage, Target sink) {
+    List<Target> sources =
+        stage
+            .readings()
+            .filter(it -> it.follows() && !it.target().id().equals(sink.id()))
+            .map(Reading::target)
+            .toList();
+    for (Step next : stage.outputs().toList()) {
+      ((CommitOperatorFactory) next.factory()).followed =
+          new Followed(sources, Hazard.CYCLES.isAllowedIn(stage.job()));
+    }
+  }
+
   /** {@link OwnRead#refuseInEndless} for rows that pass through other tables on their way back. */
   private static void refuseCycles(StreamGraph job) {
     Map<Target.Id, Set<Target.Id>> sources = new HashMap<>();
@@ -115,6 +148,7 @@ final class Refusals {
         if (stage.layout().isKeyed()) {
           upserted.add(stage.target());
         }
+        noteFollowed(step, stage.target());
       }
     }
     for (Target table : upserted) {

@@ -42,11 +42,11 @@ final class Saver implements AutoCloseable {
   /**
    * What one sink has to save.
    *
-   * @param since the version of its table that {@code read} has read, or null if its rows are blind
+   * @param since the version of its table that its query has read, or null if its rows are blind
    */
-  record Part(Destination destination, Progress progress, OwnRead read, Long since) {
+  record Part(Destination destination, Progress progress, List<Premise> premises, Long since) {
     Part(Destination destination, Progress progress) {
-      this(destination, progress, null, null);
+      this(destination, progress, List.of(), null);
     }
   }
 
@@ -80,8 +80,9 @@ final class Saver implements AutoCloseable {
           if (error instanceof ConflictException conflict
               && !(error instanceof FencedException)
               && parts.stream()
+                  .flatMap(it -> it.premises.stream())
                   .anyMatch(
-                      it -> it.since != null && it.destination.name().equals(conflict.table()))) {
+                      it -> it.scan().target().destination().name().equals(conflict.table()))) {
             throw new Refusal(OwnRead.explain(conflict));
           }
           throw error;
@@ -105,6 +106,12 @@ final class Saver implements AutoCloseable {
     }
     var written = new ArrayList<Token>();
     try (Transaction transaction = lake().transaction()) {
+      List<Premise> premises =
+          parts.stream()
+              .filter(it -> it.progress.last() > claimed.get(it.progress.writer()).sequence())
+              .flatMap(it -> it.premises.stream())
+              .toList();
+      Premise.impose(premises, lake(), transaction);
       for (Part part : parts) {
         Token last = claimed.get(part.progress.writer());
         check(checkpoint, part, last.sequence());
@@ -112,7 +119,7 @@ final class Saver implements AutoCloseable {
         if (!unsaved.pending().isEmpty()) {
           var next = new Token(last.name(), last.epoch(), unsaved.last());
           TransactionTable joined = transaction.join(table(part));
-          joined = part.since == null ? joined : part.read.guard(lake(), joined, part.since);
+          joined = part.since == null ? joined : joined.since(part.since);
           joined.once(next).commit(staged(part.destination, unsaved));
           written.add(next);
         }

@@ -71,6 +71,28 @@ class IsolationTest extends WithSql {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "batch, serializable, 1, true",
+    "stream, serializable, 1, true",
+    "checkpoints, serializable, 1, true",
+    "batch, serializable, 7, false",
+    "batch, write-serializable, 1, false"
+  })
+  void serializableTablesThatAreOnlyReadAreMinded(
+      String mode, String isolation, int key, boolean conflicts) throws Exception {
+    create(mode, "PRIMARY KEY", isolation);
+    elsewhere("CREATE TABLE u (id BIGINT PRIMARY KEY, kg BIGINT)");
+    meanwhile("UPDATE t SET kg = 50 WHERE id = " + key);
+    String insert = "INSERT INTO u " + ADD + " WHERE id < 5";
+    if (conflicts) {
+      refuses(insert, MISSED);
+      assertThat(rows("u")).isEmpty();
+    }
+    run(insert);
+    assertThat(rows("u")).containsExactly(conflicts ? "1 51" : "1 11", "2 21");
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       textBlock =

@@ -3,9 +3,11 @@ package dev.ledgerline.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.Fixtures;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,6 +17,7 @@ import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
 import org.apache.flink.table.api.EnvironmentSettings;
 import org.apache.flink.table.api.TableResult;
 import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
+import org.apache.flink.util.ExceptionUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -177,6 +180,76 @@ class RefusalsTest extends WithSql {
     refusesToStart(all(forth, more, "INSERT INTO a SELECT id, kg FROM wide"), "cycles");
     elsewhere("INSERT INTO a VALUES (1, 1)");
     await(start(all(forth, more)), () -> rows("wide").equals(List.of("1 1 ann")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "wide", "log", "other.`default`.c"})
+  void twoJobsDoNotCopyTablesIntoEachOther(String last) throws Exception {
+    takeCheckpoints();
+    run(
+        "CREATE CATALOG other WITH ('type' = 'ledgerline', 'uri' = '%s', 'create' = 'true')"
+            .formatted(folder.resolve("other")),
+        "CREATE TABLE other.`default`.c (id BIGINT PRIMARY KEY NOT ENFORCED, kg BIGINT)");
+    elsewhere(
+        "INSERT INTO a VALUES (1, 1)", "CREATE TABLE seen (id BIGINT PRIMARY KEY, kg BIGINT)");
+    String first = "INSERT INTO %s SELECT * FROM a";
+    TableResult forth;
+    if (last.equals("log")) {
+      // The job that closes this cycle writes a table with no key.
+      elsewhere("INSERT INTO log VALUES (1, 1)");
+      forth = start(all("INSERT INTO a SELECT * FROM log", "INSERT INTO seen SELECT * FROM log"));
+    } else {
+      String into = last.equals("wide") ? "b" : last;
+      forth = start(all(first.formatted(into), "INSERT INTO seen SELECT * FROM " + into));
+    }
+    await(forth, () -> rows("seen").equals(List.of("1 1")));
+    if (last.equals("wide")) {
+      await(start("INSERT INTO wide SELECT *, 'ann' FROM b"), () -> !rows("wide").isEmpty());
+    }
+    String written = last.equals("log") ? "log" : "a";
+    long version = lake.table(written).version();
+    if (last.equals("log")) {
+      var env =
+          StreamExecutionEnvironment.createLocalEnvironment(2, sql.getConfig().getConfiguration());
+      String uri = folder.resolve("lake").toString();
+      var rows = LakeSource.from(uri, "a").follow().read(env);
+      LakeSink.into(uri, "log").write(rows, LakeSource.type(rows));
+      assertThatThrownBy(env::execute).hasStackTraceContaining("add 'cycles' to the setting");
+    } else {
+      refuses("INSERT INTO a SELECT id, kg FROM " + last, "add 'cycles' to the setting");
+    }
+    assertThat(lake.table(written).version()).isEqualTo(version);
+  }
+
+  @Test
+  void copyingIsTurnedRoundAsTheRefusalSays() throws Exception {
+    takeCheckpoints();
+    elsewhere("INSERT INTO a VALUES (1, 1)");
+    TableResult forth = start("INSERT INTO b SELECT * FROM a");
+    await(forth, () -> !rows("b").isEmpty());
+    forth.getJobClient().orElseThrow().cancel();
+    awaitEnds();
+    String back = "INSERT INTO a SELECT * FROM b";
+    String refusal = ExceptionUtils.stringifyException(catchThrowable(() -> run(back)));
+    run(Pattern.compile("ALTER TABLE.*'\\)").matcher(refusal).results().findFirst().get().group());
+    elsewhere("INSERT INTO b VALUES (2, 2)");
+    await(start(back), () -> rows("a").equals(List.of("1 1", "2 2")));
+  }
+
+  @Test
+  void joinsOfSeveralTablesAtOnceAreRefused() throws Exception {
+    elsewhere(
+        "INSERT INTO a VALUES (1, 1), (2, 1), (3, 2)",
+        "INSERT INTO b VALUES (1, 10), (2, 20)",
+        "INSERT INTO wide VALUES (1, 1, 'ann'), (2, 2, 'bo')");
+    String insert =
+        "INSERT INTO log SELECT a.id, b.kg + w.kg FROM a %1$s JOIN b %1$s ON a.kg = b.id JOIN wide %1$s w ON b.id = w.id"
+            .formatted(ONCE);
+    sql.getConfig().set("table.optimizer.multi-join.enabled", "true");
+    refusesToStart(insert, "unknown-operators");
+    sql.getConfig().set("table.optimizer.multi-join.enabled", "false");
+    run(insert);
+    assertThat(rows("log")).containsExactly("1 11", "2 11", "3 22");
   }
 
   @ParameterizedTest

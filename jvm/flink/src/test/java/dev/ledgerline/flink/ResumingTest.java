@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.Fixtures;
+import dev.ledgerline.Lake;
 import dev.ledgerline.Table;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -123,6 +124,42 @@ class ResumingTest extends WithSql {
     append(3);
     await(start(COPY), () -> rows("u").contains("3 30"));
     assertThat(rows("u")).containsExactly("1 10", "2 20", "3 30");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void sourcesSkipNoAppendAfterGoingBackToBackups(boolean isBehind) throws Exception {
+    String backup = folder.resolve("backup").toString();
+    String other = "CREATE CATALOG other WITH ('type' = 'ledgerline', 'uri' = '%s')";
+    String copy = "INSERT INTO u SELECT * FROM other.`default`.t";
+    lake.createTable("u", Fixtures.PAIRS);
+    command("backup", backup);
+    append(2);
+    append(3);
+    if (!isBehind) {
+      command("backup", backup);
+    }
+    run(other.formatted(folder.resolve("lake")));
+    TableResult job = start(copy);
+    await(job, () -> rows("u").size() == 3);
+    String savepoint =
+        job.getJobClient()
+            .orElseThrow()
+            .stopWithSavepoint(false, folder.toString(), SavepointFormatType.CANONICAL)
+            .get();
+    sql.getConfig().set("execution.state-recovery.path", savepoint);
+    try (Lake copied = Lake.open(backup)) {
+      for (long id = 7; id <= 9; id++) {
+        Pipeline.write(copied.table("t"), Table::append, id, 0);
+      }
+    }
+    run("DROP CATALOG other", other.formatted(backup));
+    if (isBehind) {
+      refuses(copy, "has read commits that its table no longer has");
+    } else {
+      await(start(copy), () -> rows("u").contains("9 0"));
+    }
+    assertThat(rows("u")).hasSize(isBehind ? 3 : 6);
   }
 
   @Test

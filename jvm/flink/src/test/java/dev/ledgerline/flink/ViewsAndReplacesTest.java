@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.table.api.EnvironmentSettings;
 import org.apache.flink.table.api.TableResult;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -117,5 +118,19 @@ class ViewsAndReplacesTest extends WithSql {
     }
     assertThat(lake.view("v").texts()).containsValue("SELECT 1 AS id");
     assertThat(lake.tables()).isEmpty();
+  }
+
+  @Test
+  void versionsBeforeReplacesAreNotCountedByTodaysNotNull() throws Exception {
+    elsewhere(
+        "CREATE TABLE was (id BIGINT, kg BIGINT)",
+        "INSERT INTO was VALUES (1, NULL), (2, 20)",
+        "CREATE OR REPLACE TABLE was (id BIGINT, kg BIGINT NOT NULL)",
+        "CREATE TABLE counts (n BIGINT)");
+    connect(EnvironmentSettings.inBatchMode());
+    refuses(
+        "INSERT INTO counts SELECT COUNT(kg) FROM was /*+ OPTIONS('scan.version' = '1') */",
+        "is not as the job was planned for");
+    assertThat(rows("counts")).isEmpty();
   }
 }
