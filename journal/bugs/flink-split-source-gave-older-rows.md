@@ -6,7 +6,7 @@
 
 **Cause.** Each branch was put in order by itself, and only the edges of SQL's sources were kept in one subtask.
 
-**Fix.** `AppendOrder` lists every route from a source to a sink with a key. Two routes from one table to the same columns are refused as `split-sources`. An edge that deals rows out is sent to one subtask, for programs too. Any edge or step that is not known to keep order is refused as `unordered-rows`. That includes the one operator into which batch mode fuses a union with another connector's source, which had passed for a join.
+**Fix.** `AppendOrder` lists every route from a source to a sink with a key. Two routes from one table to the same columns are refused as `split-sources`. An edge that deals rows out is sent to one subtask, for programs too. Any edge or step that is not known to keep order is refused as `unordered-rows`. A wrong guess was that batch mode could hide a plain union in a `MultipleInput`. No plan showed one, and Flink's planner fuses a union only behind two joins.
 
 **Cost.** A split whose branches have different keys was right, and must now be allowed by name. A program's `rebalance()` on such a route no longer spreads its work.
 

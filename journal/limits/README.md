@@ -20,7 +20,7 @@ At `9bf93ca` the documents took back a part of a promise in sixteen places. Each
 | W14 | [A read of the past could change, go by today's name, or expire after many renames](W14-reads-of-the-past.md) | Fixed, but for readers that may not write and for version numbers |
 | W15 | [Sometimes a call's outcome cannot be learnt](W15-learning-an-outcome.md) | Fixed, within the retention |
 | W16 | [A sink that keeps its place in a snapshot's summary was not exactly-once](W16-sinks-that-keep-their-place-in-a-snapshot.md) | Fixed: such a sink is refused |
-| W17 | [Values that leave Spark cannot be checked](W17-values-that-leave-spark.md) | An open bug, with no known fix |
+| W17 | [Values that leave Spark cannot be checked](W17-values-that-leave-spark.md) | Fixed: [they count as read](../spark-driver-reads.md) |
 | W18 | [A failed change of Connect's offsets can double rows](W18-a-failed-change-of-offsets.md) | Fixed |
 | | [A small file cannot always be put back from a backup](small-file-not-in-the-backup.md) | An open bug |
 | | [An unpin that release 0.1.0 refuses releases some tables](first-release-unpins-by-halves.md) | An open bug, in that release's own code |

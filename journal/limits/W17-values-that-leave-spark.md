@@ -24,4 +24,4 @@ Those rules were weighed by reasoning. A narrower one was built. A scan that was
 
 It refused programs that work today, and still could not promise anything, so it was taken out.
 
-A frame, a cache, an RDD and their checkpoints stay within Spark, and are checked. Spark's `KnownIssuesTest` shows the two cases that are not.
+A frame, a cache, an RDD and their checkpoints stay within Spark, and are checked. The other two cases were later mended by [a rule that guesses nothing](../spark-driver-reads.md).

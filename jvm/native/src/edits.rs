@@ -61,6 +61,7 @@ pub enum Call {
     Create {
         to: Bound,
         shares: Vec<Handle<StagedEdits>>,
+        sources: Vec<Source>,
     },
 }
 
@@ -153,9 +154,10 @@ impl Call {
                 let (view, range) = (Arc::unwrap_or_clone(view.get()?), expression(range)?);
                 caller.wait(async move { table.depend_on(view, range).await.map(Value::from) })
             }
-            Self::Create { to, shares } => {
+            Self::Create { to, shares, sources } => {
                 let (to, shares) = (to.get()?, held(shares)?);
-                caller.wait(async move { to.create(shares).await.map(commit) })
+                let sources = sources.into_iter().map(Source::convert).try_collect()?;
+                caller.wait(async move { to.create_from(sources, shares).await.map(commit) })
             }
         }
     }

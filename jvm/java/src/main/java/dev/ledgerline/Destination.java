@@ -114,7 +114,12 @@ public final class Destination implements Serializable {
    * Saves what {@link Lake#reserveTable} or {@link TableView#replacement} gave, with these rows.
    */
   public Commit create(Lake lake, List<Staged> shares) {
-    return commit(call("edits", "create", lake.handle), lake, shares);
+    return create(lake, shares, List.of());
+  }
+
+  /** The same, but a replace is also refused if a serializable one of these has changed. */
+  public Commit create(Lake lake, List<Staged> shares, List<Source> sources) {
+    return commit(call("edits", "create", lake.handle).with("sources", sources), lake, shares);
   }
 
   /** Shares may hold millions of keys, so each crosses in a call of its own, beside the others. */

@@ -28,10 +28,6 @@ final class AppendOrder {
   /** SQL's operators that give rows in an order of their own. In batch mode they have no state. */
   private static final Pattern REORDERS = Step.operator("\\w*Aggregate|Sort|\\w*Limit|Rank|Match");
 
-  /** Batch mode's one operator for a union and what surrounds that. It hides its steps' edges. */
-  private static final Pattern FUSED_UNION =
-      Step.operator("MultipleInput(?!.*(Join|Aggregate|Sort|Limit|Rank)\\()");
-
   private static final Pattern LOOKUP = Step.operator("LookupJoin");
 
   private static final Set<Class<?>> DEALERS =
@@ -67,8 +63,7 @@ final class AppendOrder {
 
   /** The step with which Flink readies changes for a sink also keeps each key's last row. */
   private static boolean reorders(Step step) {
-    return step.keepsState() && !step.is(Upstream.MATERIALIZER) && !step.is(FUSED_UNION)
-        || step.is(REORDERS);
+    return step.keepsState() && !step.is(Upstream.MATERIALIZER) || step.is(REORDERS);
   }
 
   /** Keeps such rows in one subtask where Flink would deal them out. No operator's id changes. */
@@ -92,7 +87,7 @@ final class AppendOrder {
             job,
             ("the rows of %s reach \"%s\" by several branches or INSERTs, which Flink runs in no"
                     + " order, so a key could get an older row. Read that table once, with CASE or"
-                    + " OR in place of the split. If each key stays in one branch, the job is right")
+                    + " OR in place of the split. It is right if each key keeps to one branch")
                 .formatted(source.name(), route.sink.target().destination().name()));
       }
       // Flink's planner keeps the order of the changes that it knows of.
@@ -118,8 +113,7 @@ final class AppendOrder {
           job,
           ("the rows of %s reach \"%s\" by a step that is not known to keep their order, so a key"
                   + " could get an older row. Leave out any partitioning and any unordered"
-                  + " asynchronous step. In batch mode, set"
-                  + " 'table.optimizer.multiple-input-enabled' to 'false'")
+                  + " asynchronous step")
               .formatted(route.source.name(), route.sink.target().destination().name()));
     }
   }
@@ -152,7 +146,6 @@ final class AppendOrder {
             && Operators.read(to.factory(), "outputMode") != AsyncDataStream.OutputMode.ORDERED;
     return (edge.getPartitioner() instanceof ForwardPartitioner
             || edge.getPartitioner() instanceof GlobalPartitioner)
-        && !overtakes
-        && !to.is(FUSED_UNION);
+        && !overtakes;
   }
 }

@@ -44,7 +44,8 @@ record OwnRead(List<Reading> scans) implements Serializable {
   }
 
   static String explain(ConflictException conflict) {
-    return "This job has read a table that it writes or that is serializable, and conflicts with a write that it missed."
+    return "This job has read a table that it writes or that is serializable,"
+        + " and conflicts with a write that it missed."
         + " These rows are not saved: run their query again, with no state ("
         + conflict.getMessage()
         + ")";

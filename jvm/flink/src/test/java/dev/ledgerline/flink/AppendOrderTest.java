@@ -157,25 +157,6 @@ class AppendOrderTest extends WithSql {
     return true;
   }
 
-  private void uniteWithProgramsRows(boolean fuses) throws Exception {
-    var env = StreamExecutionEnvironment.createLocalEnvironment(2);
-    var batch = streams(env.setRuntimeMode(RuntimeExecutionMode.BATCH));
-    batch.getConfig().set("table.optimizer.multiple-input-enabled", String.valueOf(fuses));
-    batch.createTemporaryView("more", batch.fromDataStream(env.fromSequence(99, 99)));
-    batch
-        .executeSql("INSERT INTO weights SELECT * FROM log UNION ALL SELECT f0, f0 - 99 FROM more")
-        .await();
-  }
-
-  @Test
-  void unionsThatBatchModeFusesAreRefused() throws Exception {
-    sort();
-    assertThatThrownBy(() -> uniteWithProgramsRows(true))
-        .hasStackTraceContaining("add 'unordered-rows' to the setting");
-    uniteWithProgramsRows(false);
-    assertThat(rows("weights")).hasSize(KEYS + 1).allMatch(it -> it.endsWith(" 0"));
-  }
-
   @Test
   void theOrderMayBeGivenUp() throws Exception {
     sort();

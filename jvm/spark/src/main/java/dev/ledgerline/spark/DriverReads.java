@@ -191,10 +191,11 @@ final class DriverReads {
 
   static InvalidInputException refusal(LakeTable table) {
     return new InvalidInputException(
-        ("rows of \"%s\" have reached this driver, as by collect(), count() or foreachBatch, and others "
-                + "have changed them since. This write may have been worked out from them, so it "
-                + "conflicts with those changes. To start afresh, run CALL %s() in the lake's "
-                + "catalog, unpersist() any cache of it, and read again whatever the write needs")
+        ("rows of \"%s\" have reached this driver, as by collect(), count() or foreachBatch, and "
+                + "others have changed them since. This write may have been worked out from them, "
+                + "so it conflicts with those changes. To start afresh, run CALL %s() in the "
+                + "lake's catalog, unpersist() any cache of it, and read again whatever the write "
+                + "needs")
             .formatted(table, ForgetReads.NAME));
   }
 }

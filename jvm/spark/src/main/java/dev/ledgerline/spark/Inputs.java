@@ -204,24 +204,25 @@ final class Inputs {
       // Without the extension a new table can still be made.
       return to.create(lake.lake(), shares);
     }
-    TableView old = table == null ? null : table.loaded;
-    if (old != null) {
-      requireCurrent(old, null);
-      requireDriverCurrent(old, Where.and(), null);
+    if (table != null) {
+      requireCurrent(table.loaded, null);
+      requireDriverCurrent(table.loaded, Where.and(), null);
+      List<Source> sources = sources(driver.premises(lake, table.loaded));
+      return driver.noteOwn(table, to.create(lake.lake(), shares, sources));
     }
-    for (Source source : sources(driver.premises(lake, old))) {
+    // Nobody can have read a new table, so its sources need only be looked at.
+    for (Source source : sources(driver.premises(lake, null))) {
       Table read = source.view().destination().table(lake.lake());
       try (TableView now = read.latest()) {
         if (now.settings().isolation() == Isolation.SERIALIZABLE
             && RowSets.mayDiffer(read, source.range(), source.view().version(), now.version())) {
           throw new InvalidInputException(
-              "this write conflicts with changes of the serializable table \"%s\" since it read that"
+              "this write conflicts with changes of the serializable table \"%s\" since its read"
                   .formatted(read.name()));
         }
       }
     }
-    Commit commit = to.create(lake.lake(), shares);
-    return table == null ? commit : driver.noteOwn(table, commit);
+    return to.create(lake.lake(), shares);
   }
 
   /** Saves appends. Only a serializable table minds that they have read it. */

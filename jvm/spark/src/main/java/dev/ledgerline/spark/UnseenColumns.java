@@ -31,8 +31,8 @@ record UnseenColumns(LakeTable table, StructType kept) {
         if (!Erasures.has(kept, column) && !Erasures.has(plan.schema(), column)) {
           throw new InvalidInputException(
               ("this replace of \"%s\" reads it through a frame, a view or a copy that lacks the "
-                      + "column \"%s\", or a field of it, and would erase that. If it is older than "
-                      + "the column, make it again. To lose the column, drop it first")
+                      + "column \"%s\", or a field of it, and would erase that. If it is older "
+                      + "than the column, make it again. To lose the column, drop it first")
                   .formatted(table, column.name()));
         }
       }

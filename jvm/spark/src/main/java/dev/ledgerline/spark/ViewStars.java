@@ -106,7 +106,7 @@ final class ViewStars extends Rule<LogicalPlan> {
       visit.accept(node);
     } else if (givesAll && node instanceof PlanWithUnresolvedIdentifier) {
       throw new InvalidInputException(
-          "a view cannot keep the columns of a * over IDENTIFIER(...): name the table or its columns");
+          "a view cannot keep the columns of a * over IDENTIFIER(...): name the table");
     }
     boolean chooses = node instanceof Project || node instanceof Aggregate;
     boolean passesOn =
