@@ -12,4 +12,4 @@
 
 **Cost.** Four gets and two puts for each load, beside its wait of 100 ms. A transaction that waits over 4 s before its first such table is refused, if that has had a transaction since.
 
-**Left.** A lag that falls within those seconds looks like a slow start, and DuckDB sends nothing that tells its time. `test_a_duckdb_whose_clock_is_a_little_behind_misses_a_transaction_whole` names the wrong rows.
+**Left.** A lag that falls within those seconds looks like a slow start, and DuckDB sends nothing that tells its time. `test_a_duckdb_whose_clock_is_a_little_behind_misses_no_transaction` names the wrong rows.

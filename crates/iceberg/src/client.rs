@@ -13,7 +13,7 @@ use crate::settings::{caches_nothing, runs_trinos_java};
 const CLIENT_HEADER: &str = "x-ledgerline-client";
 const CONNECTED_HEADER: &str = "x-ledgerline-connected";
 const REPORTS_HEADER: &str = "x-ledgerline-reports";
-/// DuckDB sends no header that a catalog asks for. So its paths have this, its id and its time.
+/// DuckDB and ClickHouse send no header that a catalog asks for. So their paths have this, an id and a time.
 const PREFIX: &str = "client-";
 /// In the token of a handle, this comes between its client's token and its name.
 const HANDLE: &str = ";ledgerline-handle=";
@@ -119,6 +119,16 @@ impl Client {
         })
     }
 
+    /// Whether its writes may bring rows that it read by an earlier load: from a cache, a checkpoint
+    /// or a frame. Trino's and DuckDB's statements read their tables afresh.
+    pub fn keeps_copies(self, library: Library) -> bool {
+        match library {
+            Library::Java => self.query.is_none(),
+            Library::PyIceberg | Library::Other => true,
+            Library::DuckDb | Library::ClickHouse => false,
+        }
+    }
+
     /// Its handle, if that is shown one version for as long as it lasts. A named query then finds
     /// nothing to check its commit by, and the log alone judges that.
     pub fn frozen(self) -> Option<Handle> {
@@ -127,7 +137,7 @@ impl Client {
 
     /// The settings that have a new client send its id, and the time of that, with each request.
     pub fn overrides(headers: &HeaderMap, id: u64, now: Time) -> Vec<(String, String)> {
-        if Library::of(headers) == Library::DuckDb {
+        if matches!(Library::of(headers), Library::DuckDb | Library::ClickHouse) {
             return vec![("prefix".to_owned(), format!("{PREFIX}{id}-{}", now.0))];
         }
         let mut sent = vec![(CLIENT_HEADER, id.to_string()), (CONNECTED_HEADER, now.0.to_string())];
@@ -160,7 +170,7 @@ impl Client {
         }
     }
 
-    /// Moves DuckDB's id and time from a request's path to its headers.
+    /// Moves a client's id and time from a request's path to its headers.
     pub fn split_path(request: &mut Request) -> Option<()> {
         let path = request.uri().path_and_query()?.as_str().strip_prefix("/v1/")?;
         let (name, rest) = path.strip_prefix(PREFIX)?.split_once('/')?;

@@ -60,7 +60,7 @@ async fn version_loaded(catalog: &Catalog, name: &str, headers: &HeaderMap) -> u
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_crowd_of_queries_beside_300_commits_a_second_makes_at_most_30_puts_a_second() {
+async fn a_crowd_of_queries_beside_300_commits_a_second_shares_at_most_30_puts_a_second() {
     const SECONDS: u64 = 10;
     let (lake, catalog, counted) = lake_and_catalog();
     let (table, acknowledged) = (create(&lake, "t").await, std::cell::Cell::new(0));
@@ -82,7 +82,8 @@ async fn a_crowd_of_queries_beside_300_commits_a_second_makes_at_most_30_puts_a_
     let counts = counted.take_counts();
     waits.sort();
     println!("median {:?}, {counts:?}", waits[waits.len() / 2]);
-    assert!(counts.puts + counts.creates <= 30 * SECONDS, "{counts:?}");
+    // Each query also notes its first version.
+    assert!(counts.puts + counts.creates <= 30 * SECONDS + waits.len() as u64, "{counts:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -90,7 +91,7 @@ async fn a_query_of_every_tables_columns_makes_a_few_requests_for_each() {
     let (lake, catalog, counted) = lake_and_catalog();
     let names = Vec::from_iter((0..200).map(|number| format!("t{number}")));
     join_all(names.iter().map(|name| create(&lake, name))).await;
-    for (most_gets, most_puts) in [(16, 6), (9, 0)] {
+    for (most_gets, most_puts) in [(16, 7), (9, 1)] {
         sleep(Duration::from_secs(60)).await;
         counted.take_counts();
         let headers = query(&catalog).await;

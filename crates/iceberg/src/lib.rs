@@ -105,8 +105,6 @@ struct Shared {
     mirrors: Arc<Mirrors>,
     noting: Mutex<LruCache<(u64, TableId), Turn>>,
     sessions: Mutex<LruCache<u64, Arc<session::Remembered>>>,
-    /// Reports that were sent before this may have found no server.
-    started: tokio::time::Instant,
     /// The last day on which this server deleted old notes of sessions.
     swept_on: AtomicU64,
     inspections: Mutex<LruCache<TableId, Arc<tokio::sync::Semaphore>>>,
@@ -133,7 +131,6 @@ impl Shared {
             mirrors: Mirrors::new().into(),
             noting: Mutex::new(LruCache::new(CLIENTS_AT_ONCE)),
             sessions: Mutex::new(LruCache::new(CLIENTS_AT_ONCE)),
-            started: tokio::time::Instant::now(),
             swept_on: AtomicU64::new(0),
             inspections: Mutex::new(LruCache::new(mirror::TABLES_REMEMBERED)),
             layouts: Mutex::new(LruCache::new(CLIENTS_AT_ONCE)),

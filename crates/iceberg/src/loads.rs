@@ -9,18 +9,19 @@ use std::collections::BTreeMap;
 
 use futures::future::OptionFuture;
 use ledgerline::{Result, TableId, Time, Version};
-use ledgerline_format::codec;
 use ledgerline_format::layout::{self, Load};
+use ledgerline_format::{IdSet, codec};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::Catalog;
-use crate::client::Client;
+use crate::client::{Client, Library};
 use crate::edits::{self, Note};
 use crate::order::Revised;
 use crate::properties::DATA_PATH;
 
 const VERSIONS_NOTED: usize = 64;
+const HANDLES_NOTED: usize = 16;
 
 /// The newest versions that a client has been shown.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -32,8 +33,32 @@ pub struct Loads {
     /// The oldest that it has been shown as the latest.
     #[serde(default)]
     pub first: Option<Revised>,
+    /// None in the note of an earlier release, where `first` stands for them.
+    #[serde(default)]
+    reads: Option<Reads>,
+    /// The newest that it has been shown as the latest.
+    #[serde(default)]
+    pub newest: Version,
+    /// Versions that it made itself, and some that are known to have changed no row.
+    #[serde(default)]
+    pub harmless: IdSet,
+    /// Some versions that are known to be no append's rivals.
+    #[serde(default)]
+    pub no_rivals: IdSet,
+    /// The day of the cache on which this note was begun.
+    #[serde(default)]
+    pub since_day: u64,
     /// How many edits have made this note.
     edits: u64,
+}
+
+/// The loads whose rows a client may still have.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Reads {
+    /// The versions of some handles. No frame shares the handle of a write, so that is taken out.
+    handles: BTreeMap<u64, Version>,
+    /// The oldest of all others.
+    rest: Option<Version>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,6 +82,25 @@ impl Note for Loads {
 }
 
 impl Loads {
+    pub fn oldest_read(&self) -> Option<Version> {
+        let Some(Reads { handles, rest }) = &self.reads else { return Some(self.first?.0) };
+        handles.values().chain(rest).min().copied()
+    }
+
+    fn reads(&mut self) -> &mut Reads {
+        let rest = self.first.map(|(version, _)| version);
+        self.reads.get_or_insert_with(|| Reads { rest, ..Reads::default() })
+    }
+
+    fn add_read(&mut self, version: Version, handle: Option<u64>) {
+        let reads = self.reads();
+        match handle.filter(|_| reads.handles.len() < HANDLES_NOTED) {
+            _ if reads.rest.is_some_and(|rest| rest <= version) => {}
+            Some(handle) => _ = reads.handles.insert(handle, version),
+            None => reads.rest = Some(version),
+        }
+    }
+
     pub fn has(&self, version: Version) -> bool {
         self.versions.contains_key(&version)
     }
@@ -78,14 +122,43 @@ pub struct Notes {
 /// What a client is shown a version for.
 #[derive(Clone, Copy)]
 pub struct Occasion {
-    /// Whether it opens a handle.
-    pub opens: bool,
+    /// The handle that it opens.
+    pub opens: Option<u64>,
+    /// If it answers a commit, the version that this has made.
+    pub made: Option<Version>,
     /// False if it named a version, a time or a pin.
     pub is_latest: bool,
 }
 
 impl Catalog {
-    /// Notes that a client is about to be given this answer to a load, a create or a commit.
+    /// Notes that a client which names no handles is about to be shown a table's latest version.
+    pub async fn note_shown(
+        &self,
+        (library, client): (Library, Option<Client>),
+        (table, version): (TableId, Version),
+        made: Option<Version>,
+    ) -> Result<()> {
+        let client = client.filter(|it| library != Library::Java && it.keeps_copies(library));
+        let Some(client) = client else { return Ok(()) };
+        let note = |loads: &mut Loads| {
+            loads.add_read(version, None);
+            loads.newest = loads.newest.max(version);
+            loads.harmless.extend(made);
+        };
+        self.edit_loads(client.id, table, note).await.map(drop)
+    }
+
+    /// The loads of a client that sends a commit.
+    pub async fn loads_of_writer(&self, client: Client, table: TableId) -> Result<Loads> {
+        let discount = |loads: &mut Loads| {
+            if let Some(handle) = client.handle {
+                loads.reads().handles.remove(&handle.id);
+            }
+        };
+        self.edit_loads(client.id, table, discount).await
+    }
+
+    /// Notes that a Java client is about to be given this answer to a load, a create or a commit.
     pub async fn note_load(
         &self,
         client: Option<Client>,
@@ -105,7 +178,12 @@ impl Catalog {
                 Some(Shown::ToCommit) => Shown::OnceMore,
                 Some(_) => Shown::Again,
             };
-            if occasion.opens {
+            loads.reads();
+            loads.harmless.extend(occasion.made);
+            if occasion.opens.is_some() && occasion.is_latest {
+                loads.add_read(load.version, occasion.opens);
+            }
+            if occasion.opens.is_some() {
                 loads.opened = loads.opened.max(load.version);
             }
             if occasion.is_latest && loads.first.is_none_or(|(first, _)| load.version < first) {
@@ -147,7 +225,7 @@ impl Catalog {
         Ok(Notes { of_client: of_client?, of_handle: of_handle.transpose()? })
     }
 
-    async fn edit_loads(
+    pub async fn edit_loads(
         &self,
         id: u64,
         table: TableId,
@@ -156,6 +234,12 @@ impl Catalog {
         let objects = self.lake.logs().objects();
         let turn = self.noting.lock().get_or_insert((id, table), Default::default).clone();
         let mut remembered = objects.in_time(async { Ok(turn.lock().await) }).await?;
+        let edit = |loads: &mut Loads| {
+            if loads.edits == 0 {
+                loads.since_day = layout::cache_day(objects.now());
+            }
+            edit(loads);
+        };
         edits::edit(objects, |day| layout::cache(table, day), id, &mut *remembered, edit).await?;
         Ok(remembered.clone())
     }

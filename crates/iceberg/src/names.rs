@@ -23,6 +23,8 @@ pub const NOW: When = When::At(Target::Latest);
 
 fn split_when(text: &str) -> Result<(&str, When)> {
     let Some((name, when)) = text.split_once('@') else { return Ok((text, NOW)) };
+    // DuckDB takes a dot to part a namespace's levels, and Trino allows none, so a comma does too.
+    let when = &*when.replace(SEPARATOR, ".").replace(',', ".");
     let when = if let Some(pin) = when.strip_prefix("pin-") {
         When::Pinned(pin.to_owned())
     } else if let Some(Ok(version)) = when.strip_prefix('v').map(str::parse) {

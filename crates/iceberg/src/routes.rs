@@ -11,7 +11,7 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use ledgerline::grants::Right;
-use ledgerline::{Error, Kind};
+use ledgerline::{Error, Kind, Version};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 
 use crate::access::{self, Answer, Gate};
 use crate::client::{Client, Library, is_duckdb_1};
-use crate::duckdb::misses;
+use crate::duckdb::{misses, past};
 use crate::failure::{Failure, Result, invalid, unsupported};
 use crate::loads::Occasion;
 use crate::mirror::metadata::any_location;
@@ -54,6 +54,7 @@ const REPORT_ENDPOINT: &str = "POST /v1/{prefix}/namespaces/{namespace}/tables/{
 const KEYS_ENDPOINT: &str = "GET /v1/{prefix}/namespaces/{namespace}/tables/{table}/credentials";
 pub const NAMESPACE_ROUTE: &str = "/v1/namespaces/{namespace}";
 pub const TABLE_ROUTE: &str = "/v1/namespaces/{namespace}/tables/{table}";
+pub const TRANSACTION_ROUTE: &str = "/v1/transactions/commit";
 const REPORT_ROUTE: &str = "/v1/namespaces/{namespace}/tables/{table}/metrics";
 const TOKEN_ROUTE: &str = "/v1/oauth/tokens";
 const USERS_TOKEN: &str = "subject_token_type=urn%3Aietf%3Aparams%3Aoauth%3Atoken-type%3Ajwt";
@@ -80,11 +81,12 @@ pub fn router(catalog: Catalog) -> Router {
         .route(TABLE_ROUTE, table)
         .route(REPORT_ROUTE, post(report))
         .route("/v1/tables/rename", post(rename_table))
-        .route("/v1/transactions/commit", post(commit_tables))
+        .route(TRANSACTION_ROUTE, post(commit_tables))
         .route(TOKEN_ROUTE, post(name_query))
         .merge(views::routes())
         .merge(access::routes())
         .route_layer(middleware::from_fn(misses::guard))
+        .route_layer(middleware::from_fn(past::guard))
         .fallback(async || unsupported("this catalog has no such endpoint"))
         .layer(middleware::from_fn_with_state((catalog.clone(), timings), admit))
         .layer(DefaultBodyLimit::max(LONGEST_BODY_BYTES))
@@ -251,7 +253,9 @@ async fn report(
 ) -> Result<StatusCode> {
     let table = TableName::parse(&path.0, &path.1)?;
     let ((catalog, _), TableName { name, when }) = (gate.to_load(&table, &headers).await?, table);
-    if let Some(client) = Client::of(&headers).filter(|it| it.reports && when == NOW) {
+    if let Some(client) = Client::of(&headers).filter(|it| it.reports && it.query.is_none())
+        && when == NOW
+    {
         let is_scan = !body.is_ok_and(|report| report.report_type == "commit-report");
         catalog.note_report(client, &name, is_scan).await?;
     }
@@ -310,7 +314,7 @@ async fn create_table(
     after_write(
         catalog,
         &headers,
-        name,
+        (name, None),
         &json,
         Answer { json: json.to_string().into(), table, served, handle },
     )
@@ -325,25 +329,36 @@ async fn commit_table(
 ) -> Result<Response> {
     let name = TableName::parse(&path.0, &path.1)?.writable()?;
     let (catalog, request, library) = (gate.to_commit(), read(body)?, Library::of(&headers));
-    let served = catalog.commit_table(&name, request, (library, Client::of(&headers))).await?;
+    let sender = (library, Client::of_any(&headers));
+    let (served, made) = catalog.commit_table(&name, request, sender).await?;
     let answer = catalog.with_history(&served, &headers).await;
     let mut answer = answer.map_err(|error| Failure::Unknown(error.to_string()))?;
     steer(&mut answer, &headers, served.view().definition());
-    after_write(catalog, &headers, name, &answer, Answer::new(answer.to_string(), served, None))
-        .await
+    after_write(
+        catalog,
+        &headers,
+        (name, made),
+        &answer,
+        Answer::new(answer.to_string(), served, None),
+    )
+    .await
 }
 
 /// The answer to a write is a load too.
 async fn after_write(
     catalog: &Catalog,
     headers: &HeaderMap,
-    name: String,
+    (name, made): (String, Option<Version>),
     json: &Value,
     answer: Answer,
 ) -> Result<Response> {
     let deliver = async {
-        let occasion = Occasion { opens: false, is_latest: true };
+        let occasion = Occasion { opens: None, made, is_latest: true };
         catalog.note_load(Client::of(headers), json, occasion).await?;
+        if let Some(served) = &answer.served {
+            let sender = (Library::of(headers), Client::of_any(headers));
+            catalog.note_shown(sender, (answer.table, served.version()), made).await?;
+        }
         catalog.deliver(answer, &TableName { name, when: NOW }, headers).await
     };
     deliver.await.map_err(|error| Failure::Unknown(error.to_string()))
@@ -379,7 +394,7 @@ async fn commit_tables(
     body: Body<Transaction>,
 ) -> Result<StatusCode> {
     gate.to_commit()
-        .commit_tables(read(body)?.table_changes, (Library::of(&headers), Client::of(&headers)))
+        .commit_tables(read(body)?.table_changes, (Library::of(&headers), Client::of_any(&headers)))
         .await?;
     Ok(StatusCode::NO_CONTENT)
 }

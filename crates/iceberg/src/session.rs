@@ -1,23 +1,21 @@
 //! The tables that a client has lately opened by their plain names, in order.
 //!
 //! Few requests name their query, so this is what ties a query's tables together. Of a query that is
-//! named, only its scans of tables with no key are noted. The notes belong to no table, so the catalog
-//! deletes old ones itself.
+//! named, only the first version of each table is noted, and its openings of serializable tables. The
+//! notes belong to no table, so the catalog deletes old ones itself.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use bytes::Bytes;
-use ledgerline::{Result, TableId, TableView, Time, Version};
+use ledgerline::{Isolation, Result, TableId, TableView, Time, Version};
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::{LogId, codec, layout};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
 use crate::Catalog;
-use crate::client::{Client, Handle, Query};
+use crate::client::{Client, Query};
 use crate::edits::{self, Note};
 
 const OPENINGS_NOTED: usize = 256;
@@ -31,9 +29,16 @@ pub struct Session {
     /// The count when DuckDB was last told that a table does not exist.
     #[serde(default)]
     pub missed_after: Option<u64>,
-    /// The count when it last wrote, or was refused for [a miss](crate::duckdb::misses).
+    /// Whether it has since neither written nor asked about the namespace, as it does unless it is
+    /// about to give a table that name.
+    #[serde(default)]
+    pub may_rename: bool,
+    /// The count when it last wrote.
     #[serde(default)]
     pub moved_on_after: u64,
+    /// The count when it last saved a commit, if it had opened a serializable table.
+    #[serde(default)]
+    pub committed_after: u64,
     edits: u64,
 }
 
@@ -49,11 +54,16 @@ pub struct Opening {
     pub asked: Time,
     /// The day of the cache that holds the client's list of manifests.
     pub day: u64,
-    /// False once a report shows that its query has opened all its tables.
+    /// False once a report shows that its query has opened all its tables, or a miss was blamed on it.
     pub is_pending: bool,
     pub is_revoked: bool,
     /// The session's count when a scan of that version was last reported.
     pub scanned_after: Option<u64>,
+    /// The same, but for scans of later versions.
+    #[serde(default)]
+    pub read_after: Option<u64>,
+    #[serde(default)]
+    pub isolation: Isolation,
 }
 
 codec::kinds!(b'v' => Session);
@@ -77,6 +87,8 @@ impl Opening {
             is_pending: true,
             is_revoked: false,
             scanned_after: None,
+            read_after: None,
+            isolation: view.definition().isolation,
         }
     }
 }
@@ -85,6 +97,8 @@ impl Opening {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Event {
     Opened(Opening),
+    /// DuckDB has been refused for [a miss](crate::duckdb::misses) that may have followed this opening.
+    Blamed(u64),
     /// A scan or a commit was made through some handle that had a version or an older.
     Reported {
         table: TableId,
@@ -95,7 +109,10 @@ pub enum Event {
     /// The load that was to open a handle has failed, and its query with it.
     Refused(u64),
     Missed,
+    /// DuckDB's last miss was not for a new name.
+    Explained,
     MovedOn,
+    Committed,
 }
 
 /// What a server has of a session.
@@ -107,8 +124,6 @@ pub struct Remembered {
     waiting: Mutex<Vec<Event>>,
     /// Shared by the reports that are being noted.
     reporting: tokio::sync::RwLock<()>,
-    /// When one of those last failed.
-    lost_report: Mutex<Option<Instant>>,
 }
 
 impl Session {
@@ -132,11 +147,19 @@ impl Session {
                 for it in self.openings.iter_mut().filter(is_meant) {
                     it.is_pending = false;
                     it.scanned_after = it.scanned_after.max(is_scan.then_some(self.count));
+                    if is_scan && it.version == version {
+                        it.read_after = Some(self.count);
+                    }
                 }
             }
             Event::Refused(handle) => self.openings.retain(|it| it.handle != handle),
-            Event::Missed => self.missed_after = Some(self.count),
-            Event::MovedOn => self.moved_on_after = self.count,
+            Event::Blamed(handle) => {
+                self.openings.iter_mut().for_each(|it| it.is_pending &= it.handle != handle);
+            }
+            Event::Missed => (self.missed_after, self.may_rename) = (Some(self.count), true),
+            Event::Explained => self.may_rename = false,
+            Event::MovedOn => (self.moved_on_after, self.may_rename) = (self.count, false),
+            Event::Committed => self.committed_after = self.count,
             Event::Revoked(handle) => {
                 self.openings.iter_mut().for_each(|it| it.is_revoked |= it.handle == handle);
             }
@@ -180,54 +203,40 @@ impl Catalog {
         }
     }
 
-    /// Records a report of a client's, which neither waits for the answer nor sends it again.
+    /// Records a report of Spark's, which neither waits for the answer nor sends it again.
     pub async fn note_report(&self, client: Client, name: &str, is_scan: bool) -> Result<()> {
-        let remembered = self.remembered(client.query.map_or(client.id, |query| query.id));
+        let remembered = self.remembered(client.id);
         let _noting = remembered.reporting.read().await;
-        let note = async {
-            let table = async || Result::<_>::Ok(self.lake.table(name).await?.id());
-            match (client.query, client.handle) {
-                (Some(_), _) if !is_scan => Ok(()),
-                (Some(query), Some(handle)) => self.note_scan(query, handle.table).await,
-                (Some(query), None) => self.note_scan(query, table().await?).await,
-                // Spark opens a table through several handles, and scans through one.
-                (None, handle) => {
-                    let version = handle.map_or(Version::MAX, |it| it.opened);
-                    let event = Event::Reported { table: table().await?, version, is_scan };
-                    self.record(client.id, event).await.map(drop)
-                }
-            }
-        };
-        note.await.inspect_err(|_| *remembered.lost_report.lock() = Some(Instant::now()))
+        // Spark opens a table through several handles, and scans through one.
+        let version = client.handle.map_or(Version::MAX, |it| it.opened);
+        let event = Event::Reported { table: self.lake.table(name).await?.id(), version, is_scan };
+        self.record(client.id, event).await.map(drop)
     }
 
-    /// A write to a table with a key claims its keys, whatever it has read.
-    async fn note_scan(&self, query: Query, table: TableId) -> Result<()> {
-        if !self.lake.writer().definition(table).await?.key.is_empty() {
-            return Ok(());
-        }
-        self.sweep_notes();
-        self.lake.logs().objects().put(&scan_key(query, table), Bytes::new(), Hedging::Idle).await
-    }
-
-    /// Whether the statement that writes through a handle may have scanned the same table. Silence
-    /// says no only if this server has been up, and has lost no report, since the handle was opened.
-    pub async fn may_have_scanned(&self, client: Client, handle: Handle) -> Result<bool> {
-        let objects = self.lake.logs().objects();
-        let remembered = self.remembered(client.query.map_or(client.id, |query| query.id));
+    /// The oldest version of a table that a client has reported a scan of, since it opened the handle
+    /// through which it writes. None proves nothing, as a report may be lost.
+    pub async fn scanned_for(&self, client: Client, table: TableId) -> Result<Option<Version>> {
+        let Some(handle) = client.handle else { return Ok(None) };
+        let (objects, remembered) = (self.lake.logs().objects(), self.remembered(client.id));
         drop(objects.in_time(async { Ok(remembered.reporting.write().await) }).await?);
-        let heard_since = remembered.lost_report.lock().unwrap_or(self.started);
-        let may_be_lost = |opened: Time| objects.now().since(opened) >= heard_since.elapsed();
-        if let Some(query) = client.query {
-            let note = objects.get(&scan_key(query, handle.table), None, Hedging::Normal).await?;
-            let is_swept = layout::cache_day(query.began) + 1 < layout::cache_day(objects.now());
-            return Ok(note.is_some() || is_swept || may_be_lost(query.began));
-        }
         let session = self.session(client.id).await?;
-        Ok(session.of_handle(handle.id).is_none_or(|write| {
-            let mut same = session.openings.iter().filter(|it| it.table == write.table);
-            may_be_lost(write.asked) || same.any(|it| it.scanned_after >= Some(write.number))
-        }))
+        let Some(write) = session.of_handle(handle.id) else { return Ok(None) };
+        let is_read = |it: &&Opening| it.table == table && it.read_after >= Some(write.number);
+        Ok(session.openings.iter().filter(is_read).map(|it| it.version).min())
+    }
+
+    /// Notes that a named query is shown this version or a later one, unless it has opened the table before.
+    pub async fn note_opening(&self, query: Query, view: &TableView) -> Result<()> {
+        self.sweep_notes();
+        let (key, version) = (first_key(query, view.table().id()), view.version().to_string());
+        self.lake.logs().objects().claim(&key, version.into(), Hedging::Normal).await.map(drop)
+    }
+
+    /// None if the note has gone.
+    pub async fn first_opened(&self, query: Query, table: TableId) -> Result<Option<Version>> {
+        let (objects, key) = (self.lake.logs().objects(), first_key(query, table));
+        let note = objects.get(&key, None, Hedging::Normal).await?;
+        Ok(note.and_then(|it| str::from_utf8(&it.bytes).ok()?.parse().ok()))
     }
 
     fn remembered(&self, client: u64) -> Arc<Remembered> {
@@ -243,8 +252,8 @@ fn folder(day: u64) -> String {
     format!("{}{day:06}/", root())
 }
 
-fn scan_key(query: Query, table: TableId) -> String {
-    format!("{}scans/{:016x}-{table}", folder(layout::cache_day(query.began)), query.id)
+fn first_key(query: Query, table: TableId) -> String {
+    format!("{}queries/{:016x}-{table}", folder(layout::cache_day(query.began)), query.id)
 }
 
 async fn delete_before(objects: Objects, day: u64) -> Result<()> {

@@ -3,19 +3,20 @@
 use axum::http::HeaderMap;
 use bytes::Bytes;
 use ledgerline::grants::Right;
-use ledgerline::{Kind, TableId, TableView, Time, Version};
+use ledgerline::{Isolation, Kind, TableId, TableView, Time, Version};
 use serde_json::Value;
 
 use crate::access::Answer;
-use crate::client::{Client, Handle, Library, needs_history};
+use crate::client::{Client, Handle, Library, Query, needs_history};
 use crate::failure::{Failure, Result, unsupported};
 use crate::loads::Occasion;
 use crate::mirror::metadata::{NULL_LISTS, withhold_lists};
 use crate::mirror::{Served, twins};
 use crate::names::{NOW, TableName, When};
+use crate::null_lists::Misread;
 use crate::old_spark::{is_old, steer};
 use crate::properties::RETRIES;
-use crate::session::Opening;
+use crate::session::{Event, Opening};
 use crate::{Catalog, settings};
 
 impl Catalog {
@@ -48,21 +49,47 @@ impl Catalog {
         }
         let served = match client {
             _ if when != NOW => self.mirrors.fixed(view).await?,
-            Some(Client { query: Some(query), .. }) => self.fit_to_query(query, &view).await?,
+            Some(Client { query: Some(query), .. }) => self.open_named(query, &view, asked).await?,
             Some(Client { reports: true, .. }) if opens => {
                 self.mirrors.latest(&twins::without_queue(view).await?).await?
             }
+            _ if library == Library::ClickHouse => {
+                self.mirrors.brief(&twins::without_queue(view).await?).await?
+            }
             _ => self.latest_for(&view, library, client).await?,
         };
+        if let Some(client) = Client::of_any(headers).filter(|_| library == Library::ClickHouse)
+            && when == NOW
+        {
+            self.open_or_refuse(client, served.view(), asked).await?;
+        }
         self.check_readable(&served, library).await?;
+        let handle = self.handle(served.view().table().id(), served.version());
         let is_noted = library == Library::Java && needs_history(library, client);
         if is_noted || when != NOW {
-            let occasion = Occasion { opens, is_latest: when == NOW };
-            let (answer, handle) = self.own_answer(&served, occasion, asked, headers).await?;
+            let handle = Some(handle).filter(|_| opens);
+            let opens = handle.map(|it| it.id);
+            let occasion = Occasion { opens, made: None, is_latest: when == NOW };
+            let answer = self.own_answer(&served, occasion, asked, headers).await?;
             return Ok(Answer::new(answer.to_string(), served, handle));
         }
-        let handle = self.handle(served.view().table().id(), served.version());
-        Ok(Answer::new(self.shared_answer(&served, headers).await?, served, Some(handle)))
+        let note = async {
+            let sender = (library, Client::of_any(headers));
+            Ok(self.note_shown(sender, (handle.table, handle.opened), None).await?)
+        };
+        let (answer, ()) = futures::try_join!(self.shared_answer(&served, headers), note)?;
+        Ok(Answer::new(answer, served, Some(handle)))
+    }
+
+    /// What a named query is shown. Its commit will answer for that.
+    async fn open_named(&self, query: Query, latest: &TableView, asked: Time) -> Result<Served> {
+        let note = async { Ok(self.note_opening(query, latest).await?) };
+        let (served, ()) = futures::try_join!(self.fit_to_query(query, latest), note)?;
+        if served.view().definition().isolation == Isolation::Serializable {
+            let id = self.lake.logs().objects().env().random();
+            self.record(query.id, Event::Opened(Opening::of(served.view(), id, asked))).await?;
+        }
+        Ok(served)
     }
 
     /// The table that a name stands for, if the caller may read it.
@@ -103,17 +130,25 @@ impl Catalog {
     async fn check_readable(&self, served: &Served, library: Library) -> Result<()> {
         self.mirrors.check_imports(served).await?;
         if library == Library::PyIceberg
-            && let Some(path) = self.find_null_list(served.view()).await?
+            && let Some(path) = self.find_null_list(served.view(), Misread::OfStructs).await?
         {
             return Err(unsupported(format!(
                 "PyIceberg would read the nulls in {path:?} as empty: use Ledgerline's own Python \
                  package for this table, or DuckDB, Spark or Trino"
             )));
         }
+        if library == Library::ClickHouse
+            && let Some(path) = self.find_null_list(served.view(), Misread::Nested).await?
+        {
+            return Err(unsupported(format!(
+                "ClickHouse has no null list, map or struct, and would read those in {path:?} as \
+                 empty: give them values, or read this table with DuckDB, Spark or Trino"
+            )));
+        }
         Ok(())
     }
 
-    /// The answer to a load by a plain name, for a client of which nothing is noted.
+    /// The answer to a load by a plain name, if all clients of its library get the same.
     async fn shared_answer(&self, served: &Served, headers: &HeaderMap) -> Result<Bytes> {
         let library = Library::of(headers);
         let make = async {
@@ -137,7 +172,7 @@ impl Catalog {
         occasion: Occasion,
         asked: Time,
         headers: &HeaderMap,
-    ) -> Result<(Value, Option<Handle>)> {
+    ) -> Result<Value> {
         let (library, client, view) = (Library::of(headers), Client::of(headers), served.view());
         let mut answer = match occasion.is_latest {
             true => self.with_history(served, headers).await?,
@@ -150,17 +185,16 @@ impl Catalog {
             _ => {}
         }
         self.note_load(client, &answer, occasion).await?;
-        let handle = occasion.opens.then(|| self.handle(view.table().id(), view.version()));
         if let Some((client, handle)) =
-            client.filter(|it| it.reports && occasion.is_latest).zip(handle)
+            client.filter(|it| it.reports && occasion.is_latest).zip(occasion.opens)
         {
-            let opening = Opening::of(view, handle.id, asked);
+            let opening = Opening::of(view, handle, asked);
             futures::try_join!(
                 self.lend_list(client, opening, &mut answer["metadata"]),
                 self.open_unnamed(client, opening, view)
             )?;
         }
-        Ok((answer, handle))
+        Ok(answer)
     }
 
     /// The latest version, for a load or as the answer to a commit.
@@ -171,7 +205,7 @@ impl Catalog {
             self.mirrors.add_origin(served, &mut answer["metadata"]).await?;
         }
         if library == Library::PyIceberg {
-            match self.find_null_list(served.view()).await? {
+            match self.find_null_list(served.view(), Misread::OfStructs).await? {
                 // A saved commit cannot be refused, as a load of this version would be.
                 Some(_) => withhold_lists(&mut answer["metadata"], |_| Some(NULL_LISTS)),
                 None => self.withhold_older_null_lists(served, &mut answer["metadata"]).await?,

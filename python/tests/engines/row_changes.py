@@ -164,6 +164,35 @@ def check_keys(engine, lake):
     assert contents(table) == []
 
 
+def check_statements_that_only_insert(engine, lake, rivals):
+    merge = """MERGE INTO {} t USING (VALUES ({})) AS s(id) ON t.id = s.id AND t.depot = 'riga'
+        WHEN NOT MATCHED THEN INSERT VALUES (s.id, 'riga', 7)"""
+    table, name = filled(lake, key=["id"], isolation="serializable")
+    for statement in merge.format(name, 3), merge.format(name, "50), (50"):
+        with pytest.raises(EngineError, match=r"duplicate key|400"):
+            engine.sql(statement)
+    rivals.last = lambda: table.append(rows(50))
+    with pytest.raises(EngineError, match=r"(?i)conflict|409|CommitFailed"):
+        engine.sql(merge.format(name, 50))
+    table.configure(properties={"ledgerline.blind-appends": "true"})
+    rivals.last = lambda: table.append(rows(51))
+    engine.sql(f"INSERT INTO {name} VALUES (52, 'riga', 7)")
+    assert [row[0] for row in contents(table)] == [*range(10), 50, 51, 52]
+
+
+def check_a_serializable_source(engine, lake, rivals):
+    (one, a), (other, b) = (filled(lake, key=["id"], isolation="serializable") for _ in range(2))
+    update = f"UPDATE {a} SET kg = (SELECT kg FROM {b} WHERE id = 1) + 1 WHERE id = 1"
+    rivals.last = lambda: other.update({"kg": "70"}, "id = 1")
+    with pytest.raises(EngineError, match=r"(?i)conflict|409|CommitFailed"):
+        engine.sql(update)
+    assert contents(one)[1][2] == 10
+    engine.sql(update)
+    engine.sql(f"UPDATE {b} SET kg = 5")
+    engine.sql(f"UPDATE {a} SET kg = kg + 1")
+    assert contents(one)[1][2] == 72
+
+
 def check_a_row_that_is_superseded_stays_so(engine, lake):
     table, name = filled(lake, key=["id"])
     table.upsert(rows(3, 4, depot="bern"))

@@ -6,7 +6,7 @@ import pyarrow as pa
 import pytest
 from conftest import SCHEMA, rows, wait_until
 
-from engines import ROOT, TOKEN, by_id, racing
+from engines import ROOT, TOKEN, by_id, racing, whole
 
 pytestmark = pytest.mark.engines
 
@@ -61,11 +61,45 @@ def test_clickhouse_reads_every_kind_of_change(catalog, clickhouse):
 
 def test_clickhouse_reads_imported_files_after_changes_of_columns(catalog, clickhouse):
     for expected in catalog.import_and_alter("t"):
-        for row in expected:
-            # A tuple of ClickHouse's cannot be null.
-            if row.get("place", {}) is None:
-                row["place"] = {"east": None, "y": None}
-        assert by_id(clickhouse("SELECT * FROM lake.`default.t`")) == expected
+        if any(row.get("place", {}) is None for row in expected):
+            with pytest.raises(RuntimeError, match="no null list, map or struct"):
+                clickhouse("SELECT * FROM lake.`default.t`")
+        else:
+            assert by_id(clickhouse("SELECT * FROM lake.`default.t`")) == expected
+
+
+@pytest.mark.parametrize(
+    ("kind", "value", "null"),
+    [
+        (pa.list_(pa.int64()), [None], None),
+        (pa.map_(pa.string(), pa.int64()), [], None),
+        (pa.struct({"a": pa.list_(pa.int64())}), {"a": []}, {"a": None}),
+    ],
+)
+def test_clickhouse_is_refused_nulls_that_it_would_misread(catalog, clickhouse, kind, value, null):
+    schema, query = pa.schema({"id": pa.int64(), "x": kind}), "SELECT * FROM lake.`default.t`"
+    table = catalog.lake.create_table("t", schema)
+    table.append(pa.table({"id": [1, 2], "x": [value, null]}, schema))
+    with pytest.raises(RuntimeError, match="no null list, map or struct"):
+        clickhouse(query)
+    table.delete("id = 2")
+    assert by_id(clickhouse(query)) == [{"id": 1, "x": value}]
+
+
+def test_a_join_sees_all_of_a_transaction_or_none(catalog, monkeypatch):
+    with whole.meddled(catalog) as meddler, open_clickhouse(catalog, monkeypatch) as clickhouse:
+        refusals = 0
+        for arm in meddler.turns():
+            pair = whole.Pair(catalog.lake)
+            each = [f"(SELECT count(kg + 1) FROM lake.`default.{it}`) {it}" for it in pair.names]
+            arm(pair.add)
+            try:
+                found = clickhouse(f"SELECT {', '.join(each)}")
+            except RuntimeError as error:
+                assert "might see a transaction" in str(error)
+                found, refusals = clickhouse(f"SELECT {', '.join(each)}"), refusals + 1
+            assert found[0] == found[1]
+    assert refusals > 0
 
 
 def test_clickhouse_reads_beside_a_stream_and_at_a_pin(catalog, clickhouse):

@@ -136,9 +136,9 @@ def test_what_the_guard_of_duckdb_1s_misses_costs_and_leaves(catalog):
 
 
 @pytest.mark.skipif(not IS_DUCKDB_1, reason="only 1.5 takes a time that it misses for no table")
-def test_duckdb_1_reads_a_frame_for_a_time_if_another_cursor_draws_its_refusal(catalog):
-    """The wrong answer. Cursors share a client's id."""
-    table, t = catalog.lake.create_table("t", SCHEMA), rows(9)
+def test_duckdb_1_reads_no_frame_for_a_time_though_another_cursor_is_refused_first(catalog):
+    """Cursors share a client's id."""
+    table, t = catalog.lake.create_table("t", SCHEMA), rows(9)  # noqa: F841
     then = table.append(rows(1)).timestamp
     time.sleep(0.002)
     table.append(rows(2))
@@ -153,7 +153,43 @@ def test_duckdb_1_reads_a_frame_for_a_time_if_another_cursor_draws_its_refusal(c
     with gateway(catalog.url, let_another_go_first) as catalog.url:
         db = catalog.duckdb()
         others.append(db.cursor())
-        assert db.execute(past).fetchall() == [(t["id"][0].as_py(),)]
+        with pytest.raises(duckdb.Error, match="HTTP 409"):
+            db.execute(past)
+    assert not others
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        '"default@pin-clsoe".t',
+        '"default@pin-empty".t',
+        '"default@2020-01-01T00:00:00Z".t',
+        '"default@2027-01-10".t',
+        '"default@v99".t',
+        '"other@v1".t',
+    ],
+)
+def test_duckdb_reads_no_frame_for_a_past_that_is_missing_and_goes_on(catalog, name):
+    catalog.lake.create_table("u", SCHEMA)
+    catalog.lake.snapshot().pin("empty")
+    catalog.lake.create_table("t", SCHEMA).append(rows(1))
+    db, t = catalog.duckdb(), rows(9)  # noqa: F841
+    for _ in range(2):
+        with pytest.raises(duckdb.Error, match="400"):
+            db.execute(f"SELECT id FROM lake.{name}")
+    assert ("default", "t") in db.execute("SELECT schema, name FROM (SHOW ALL TABLES)").fetchall()
+    with pytest.raises(duckdb.CatalogException, match="does not exist"):
+        db.execute("FROM misspelt")
+
+
+def test_duckdb_reads_a_late_pin_and_names_that_have_dots(catalog):
+    saved = catalog.lake.create_table("t", SCHEMA).append(rows(1)).timestamp
+    db, t = catalog.duckdb(), rows(9)  # noqa: F841
+    with pytest.raises(duckdb.Error, match="names no table"):
+        db.execute('FROM lake."default@pin-close.2027".t')
+    catalog.lake.snapshot().pin("close.2027")
+    for when in "pin-close.2027", saved.isoformat(), str(saved), str(saved).replace(".", ","):
+        assert db.execute(f'SELECT id FROM lake."default@{when}".t').fetchall() == [(1,)]
 
 
 def test_duckdb_reads_a_frame_in_place_of_any_table_that_it_misses():

@@ -11,7 +11,7 @@ import pytest
 from conftest import SCHEMA, ids, rows, wait_until
 from gateway import gateway
 
-from engines import TOKEN, Catalog, EngineError, row_changes
+from engines import IS_DUCKDB_1, TOKEN, Catalog, EngineError, row_changes
 from engines.row_changes import UPDATE, contents, filled, rivalled
 
 
@@ -45,6 +45,40 @@ def test_rows_match_a_model_beside_rivals(catalog, options):
 def test_each_true_conflict_is_refused(catalog):
     with rivalled(catalog) as rivals:
         row_changes.check_true_conflicts(DuckDb(catalog), catalog.lake, rivals)
+
+
+def test_a_statement_that_only_inserts_is_judged_as_one_that_has_read(catalog):
+    with rivalled(catalog) as rivals:
+        row_changes.check_statements_that_only_insert(DuckDb(catalog), catalog.lake, rivals)
+
+
+def test_a_change_of_a_serializable_source_refuses_a_statement(catalog):
+    with rivalled(catalog) as rivals:
+        row_changes.check_a_serializable_source(DuckDb(catalog), catalog.lake, rivals)
+
+
+@pytest.mark.parametrize(
+    "rival",
+    [
+        "native",
+        pytest.param(
+            "duckdb",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has 20 and 21"),
+        ),
+    ],
+)
+def test_two_overwrites_of_an_empty_range_do_not_both_stay(catalog, rival):
+    """Two racing inserts of DuckDB's send the same as two of its overwrites."""
+    (table, name), engine = filled(catalog.lake, key=["id"]), DuckDb(catalog)
+    begin = f"BEGIN; DELETE FROM {name} WHERE depot = 'riga'; INSERT INTO {name} VALUES"
+    engine.sql(f"{begin} (20, 'riga', 1)")
+    if rival == "native":
+        table.overwrite(rows(21, depot="riga"), where="depot = 'riga'")
+    else:
+        DuckDb(catalog).sql(f"{begin} (21, 'riga', 1); COMMIT")
+    with contextlib.suppress(EngineError):
+        engine.sql("COMMIT")
+    assert ids(table.scan(where="depot = 'riga'")) == [21]
 
 
 def test_a_key_stays_in_one_row(catalog):
@@ -162,3 +196,38 @@ def test_cleanup_takes_the_delete_files_of_a_transaction_that_never_ended(local,
         time.sleep(0.01)
         table.vacuum(full=True)
     assert (file.exists(), ids(table.scan())) == (False, [1, 2, 3, 4, 5])
+
+
+DROP_IS_APART = pytest.mark.xfail(
+    IS_DUCKDB_1, strict=True, raises=AssertionError, reason="the update is saved"
+)
+
+
+@pytest.mark.parametrize(
+    "step", ["ALTER TABLE {} RENAME TO done", pytest.param("DROP TABLE {}", marks=DROP_IS_APART)]
+)
+def test_a_transaction_whose_rename_or_drop_fails_saves_no_rows(catalog, step):
+    """Before its rows are saved, a drop sends only what a read of that table does."""
+    (table, name), (_, other) = filled(catalog.lake), filled(catalog.lake)
+    before = contents(table)
+
+    def fail(method, path, forward):
+        return (400, [], b"{}") if method == "DELETE" or path.endswith("/rename") else forward()
+
+    with gateway(catalog.url, fail) as catalog.url, pytest.raises(EngineError):
+        DuckDb(catalog).sql(f"BEGIN; {UPDATE.format(t=name)}; {step.format(other)}; COMMIT")
+    assert contents(table) == before
+
+
+def test_other_misses_refuse_no_commit(catalog):
+    (table, name), (_, other) = filled(catalog.lake), filled(catalog.lake)
+    db = catalog.duckdb(TOKEN, ", STAGE_CREATE_TABLES false")
+    for step in [
+        "DROP TABLE IF EXISTS lake.default.missing",
+        "CREATE TABLE lake.default.new AS SELECT 1 id",
+        "CREATE TABLE IF NOT EXISTS lake.default.newer (id int)",
+        f"ALTER TABLE {other} RENAME TO done",
+        "USE lake.default; CREATE TEMP TABLE copy AS FROM range(3); FROM copy",
+    ]:
+        db.execute(f"{step}; {UPDATE.format(t=name)}")
+    assert contents(table)[3] == (3, "oslo", 35)

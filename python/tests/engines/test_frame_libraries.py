@@ -10,6 +10,12 @@ from engines import by_id
 from engines.test_iceberg_write import prepare, send
 
 
+def send_as_pyiceberg(catalog, change):
+    """With no load after it."""
+    url, body = f"{catalog.url}/v1/transactions/commit", {"table-changes": [change]}
+    return catalog.pyiceberg()._session.post(url, json=body).status_code
+
+
 def values_of(catalog, key):
     """Newest first, as a job would look for its last run."""
     summaries = [it.summary for it in reversed(catalog.load("t").snapshots())]
@@ -40,7 +46,8 @@ def test_a_snapshot_property_becomes_a_label_and_is_shown_again(catalog, name):
     assert engine.current_snapshot().summary[name] == "1"
     for run in 2, 3:
         change = prepare(catalog, "t", lambda t, run=run: t.append(rows(run), {name: str(run)}))
-        assert send(catalog, change) == 204
+        assert send(catalog, change) == 406, "this client is shown no label"
+        assert send_as_pyiceberg(catalog, change) == 204
         table.append(rows(10 + run))
     assert [it.labels.get(name) for it in table.history()[:5]] == [None, "3", None, "2", "1"]
     assert values_of(catalog, name) == ["3", "2", "1"]
@@ -53,10 +60,15 @@ def test_no_value_is_shown_that_an_unread_commit_may_have_replaced(catalog):
     limit = {"ledgerline.incremental-commits": "2"}
     table = catalog.lake.create_table("t", SCHEMA, key=["id"], properties=limit)
     catalog.load("t").append(rows(1), {"run": "1"})
-    assert send(catalog, prepare(catalog, "t", lambda t: t.append(rows(2), {"run": "2"}))) == 204
+    change = prepare(catalog, "t", lambda t: t.append(rows(2), {"run": "2"}))
+    assert send_as_pyiceberg(catalog, change) == 204
     for id in 3, 4:
         table.append(rows(id))
     assert values_of(catalog, "run") == []
+    with pytest.raises(RESTError, match="of version 2 is no longer shown"):
+        catalog.load("t").append(rows(1), {"run": "1"})
+    catalog.load("t").append(rows(5), {"other": "1"})
+    assert ids(table.scan()) == [1, 2, 3, 4, 5]
 
 
 @pytest.mark.parametrize("given", [{"run": "x" * 3000}, {"ledgerline.replace": "true"}])

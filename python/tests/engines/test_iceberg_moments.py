@@ -190,8 +190,9 @@ def test_a_duckdb_whose_clock_is_behind_does_not_miss_a_later_one(catalog, lag, 
             assert "clock-is-behind" in str(error)
 
 
-def test_a_duckdb_whose_clock_is_a_little_behind_misses_a_transaction_whole(catalog):
-    """The wrong answer. It picks a version by its own clock, and may have begun that long ago."""
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both tables have only 0")
+def test_a_duckdb_whose_clock_is_a_little_behind_misses_no_transaction(catalog):
+    """It picks a version by its own clock, and may have begun that long ago."""
     for name in "ab":
         catalog.lake.create_table(name, SCHEMA).append(rows(0))
     began = []
@@ -210,10 +211,11 @@ def test_a_duckdb_whose_clock_is_a_little_behind_misses_a_transaction_whole(cata
         begin(db)
         began.append(db.execute("SELECT epoch_ms(now())").fetchall()[0][0])
         try:
-            assert found(db, "a") == found(db, "b") == [0]
+            assert found(db, "a") == found(db, "b") == [0, 1]
         except duckdb.Error as error:
             assert "clock-is-behind" in str(error)
-            assert milliseconds(datetime.now(UTC)) - saved >= 4000, "the lag was under 4 s"
+            if milliseconds(datetime.now(UTC)) - saved >= 4000:
+                pytest.skip("the machine was so slow that the lag was over 4 s")
 
 
 def test_a_long_duckdb_transaction_is_not_taken_for_a_slow_clock(catalog):

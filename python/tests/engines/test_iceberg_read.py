@@ -350,3 +350,13 @@ def test_a_version_that_only_duckdb_has_loaded_begins_the_history(catalog):
     table.delete("id = 2")
     engine = catalog.load("t")
     assert (ids(engine.scan()), ids(engine.scan(snapshot_id=1))) == ([1], [1, 2])
+
+
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="it says to name the version")
+def test_a_snapshot_from_before_a_replace_can_be_read(catalog):
+    """PyIceberg binds a filter to the new columns, and so would find no row if it were shown them."""
+    version = catalog.lake.create_table("t", SCHEMA).append(rows(1, 2)).version
+    catalog.load("t")
+    catalog.lake.sql("CREATE OR REPLACE TABLE t AS SELECT 9 AS id")
+    assert ids(catalog.load(f"t@v{version}").scan("id = 2")) == [2]
+    assert ids(catalog.load("t").scan("id = 2", snapshot_id=version)) == [2]

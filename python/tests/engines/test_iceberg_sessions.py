@@ -53,8 +53,8 @@ def test_a_query_that_follows_a_refused_one_is_shown_the_latest_on_any_server(ca
     assert [load(name) for name in (a, b, a, b)] == [2] * 4
 
 
-@pytest.mark.parametrize(("fault", "status"), [(None, 200), ("restart", 409), ("failure", 409)])
-def test_an_append_may_be_a_merge_if_the_catalog_may_have_lost_its_report(catalog, fault, status):
+@pytest.mark.parametrize("fault", ["lost", "restart", "failure"])
+def test_an_append_may_be_a_merge_though_no_scan_was_reported(catalog, fault):
     table = catalog.lake.create_table("t", SCHEMA)
     table.append(rows(1))
     url, headers = f"{catalog.url}/v1/namespaces/default/tables/t", headers_of(catalog, SPARK)
@@ -69,8 +69,8 @@ def test_an_append_may_be_a_merge_if_the_catalog_may_have_lost_its_report(catalo
         assert not requests.post(f"{url}/metrics", json=report, headers=headers).ok
         catalog.lake.rename_table("away", "t")
     catalog.load("t").upsert(rows(7), ["id"])
-    assert requests.post(url, json=change, headers=headers).status_code == status
-    assert ids(table.scan()) == ([1, 7] if fault else [1, 7, 7])
+    assert requests.post(url, json=change, headers=headers).status_code == 409
+    assert ids(table.scan()) == [1, 7]
 
 
 def test_the_notes_of_earlier_days_are_deleted(shared_cluster, folder):
@@ -91,13 +91,14 @@ def test_trino_is_refused_the_latest_version_unless_it_names_its_queries(catalog
     assert load(f"{pair.names[0]}@v1") == 1
 
 
-def test_nothing_ties_the_statements_of_trinos_transaction_together(catalog):
-    """The wrong answer: each statement has its own name, and keeps the tables of earlier ones."""
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second is shown version 2")
+def test_the_statements_of_trinos_transaction_see_no_half_of_another(catalog):
+    """Each statement has its own name, and keeps the tables of earlier ones."""
     pair = Pair(catalog.lake)
     first, (a, b) = connect(catalog, TRINO, True), pair.names
     assert first(a) == 1
     pair.add()
-    assert (first(b), connect(catalog, TRINO, True)(b)) == (1, 2)
+    assert connect(catalog, TRINO, True)(b) in (1, None)
 
 
 def test_a_named_query_has_all_from_before_it_and_no_later_transaction_on_any_server(catalog):
@@ -127,8 +128,9 @@ def test_a_table_that_spark_scans_and_then_describes_refuses_one_load(catalog):
 
 
 @pytest.mark.parametrize("others", [[False], [True, False, True]], ids=["lost", "another_thread"])
-def test_nothing_tells_that_sparks_reused_frame_has_kept_a_list(catalog, others):
-    """The wrong answer: a frame that kept the list of `a` at version 1 is shown `b` at version 2.
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is shown version 2")
+def test_sparks_reused_frame_sees_no_half_of_a_transaction(catalog, others):
+    """A frame has kept the list of `a` at version 1.
 
     In one case its report of a scan was lost. In the other, a report does not say which thread
     scanned. Iceberg's protocol names no query.
@@ -137,7 +139,7 @@ def test_nothing_tells_that_sparks_reused_frame_has_kept_a_list(catalog, others)
     a, b = pair.names
     assert {load(a, scans=scans) for scans in others} == {1}
     pair.add()
-    assert load(b) == 2
+    assert load(b) in (1, None)
 
 
 def test_four_statements_of_sparks_that_scan_nothing_are_not_taken_for_one_query(catalog):

@@ -137,6 +137,7 @@ def test_a_merge_doubles_no_row_of_a_table_without_a_key(spark, catalog, meddler
     table = catalog.lake.create_table("busy", SCHEMA)
     with racing(lambda n: table.append(rows(n))):
         spark.sql(merge.format("busy", ""))
+    table.configure(properties={"ledgerline.blind-appends": "true"})
     with racing(lambda n: catalog.load("busy").append(rows(-1))):
         spark.sql("INSERT INTO lake.default.busy VALUES (-2, 'bern', 1)")
     assert ids(table.scan(where="depot = 'bern'")) == [-7, -2]

@@ -3,7 +3,10 @@
 import contextlib
 import functools
 import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
+import ledgerline as ll
 import pyarrow as pa
 import pytest
 from conftest import SCHEMA, ids, rows
@@ -111,6 +114,8 @@ def test_changes_of_rows_match_a_model_beside_rivals(catalog, tmp_path):
 def test_a_change_of_rows_is_refused_for_each_true_conflict(catalog, tmp_path):
     with row_changes.rivalled(catalog) as rivals, start_trino(catalog, tmp_path) as trino:
         row_changes.check_true_conflicts(trino, catalog.lake, rivals)
+        row_changes.check_statements_that_only_insert(trino, catalog.lake, rivals)
+        row_changes.check_a_serializable_source(trino, catalog.lake, rivals)
         row_changes.check_keys(trino, catalog.lake)
         row_changes.check_a_row_that_is_superseded_stays_so(trino, catalog.lake)
 
@@ -263,3 +268,40 @@ def test_a_replace_loses_no_row_that_came_while_it_ran(catalog, tmp_path):
             with contextlib.suppress(EngineError):
                 trino.sql(statement)
             assert ids(table.scan()) == [1, 2, 3][: 2 + (len(requests) >= turn)], requests
+
+
+def test_a_commit_that_is_on_its_way_is_not_lost_or_passed_over(catalog, tmp_path):
+    """It is dated before the queries begin, and lands between the two loads of the replace."""
+    table, loads = catalog.lake.create_table("t", SCHEMA), []
+    table.append(rows(1))
+    is_held, is_let_go = threading.Event(), threading.Event()
+
+    def hold(method, path, forward):
+        if method == "PUT" and "/log/" in path:
+            is_held.set()
+            is_let_go.wait(100)
+        return forward()
+
+    def meddle(method, path, forward):
+        if path.endswith("/tables/t?snapshots=all"):
+            loads.append(path)
+            if len(loads) == 3:
+                is_let_go.set()
+                append.result()
+        return forward()
+
+    with (
+        gateway(catalog.endpoint, hold) as url,
+        gateway(catalog.url, meddle) as catalog.url,
+        start_trino(catalog, tmp_path) as trino,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        trino.sql("SELECT 1")
+        slow = ll.open(catalog.uri, {"endpoint": url}, via="direct", timeout=100).table("t")
+        append = pool.submit(slow.append, rows(2))
+        assert is_held.wait(60)
+        with pytest.raises(EngineError, match="time-in-the-name"):
+            trino.sql("SELECT * FROM t FOR TIMESTAMP AS OF now() - INTERVAL '0.001' SECOND")
+        with pytest.raises(EngineError, match=r"(?i)conflict"):
+            trino.sql("CREATE OR REPLACE TABLE t AS SELECT * FROM t")
+    assert ids(table.scan()) == [1, 2]

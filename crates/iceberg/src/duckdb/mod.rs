@@ -3,6 +3,7 @@
 
 mod logs;
 pub mod misses;
+pub mod past;
 
 use axum::http::HeaderMap;
 use futures::future::try_join_all;
@@ -51,6 +52,12 @@ impl Catalog {
         let twins = self.mirrors.twins(&served, asked..=closed, connected, &earlier).await?;
         let mut response = served.response(Library::DuckDb);
         served.steer_duckdb(&mut response["metadata"]);
+        // This load has closed the time, so the log of snapshots need not end in the signpost.
+        if let Some(log) =
+            response["metadata"].get_mut("snapshot-log").and_then(Value::as_array_mut)
+        {
+            log.truncate(2);
+        }
         match is_duckdb_1(headers) {
             true => _ = logs::log_snapshots(&mut response["metadata"], &self.lake, &twins),
             false => log_metadata(self, &served, &mut response["metadata"], &twins).await?,

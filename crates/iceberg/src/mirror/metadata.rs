@@ -11,7 +11,7 @@ use crate::properties::{self, Properties};
 use crate::schema::Schema;
 
 /// A list that does not exist. It is not in the bucket, since Spark leaves the name out of a 404.
-const UNKNOWN_APPENDS: &str = "/these-appends-are-unknown-so-start-from-a-later-snapshot";
+const UNKNOWN_APPENDS: &str = "/these-appends-are-unknown-so-start-from-a-later-snapshot-or-put-this-version-after-an-at-sign";
 const LOST_PLACE: &str = "/this-place-is-forgotten-so-start-a-new-stream";
 pub const SIGNPOST_FOR_SPARK: &str = "/put-the-time-in-the-name-after-an-at-sign";
 pub const NULL_LISTS: &str = "/this-table-now-has-null-lists-that-pyiceberg-would-read-as-empty";
@@ -147,7 +147,8 @@ impl Metadata<'_> {
         metadata
     }
 
-    /// In a backup every time finds the signpost, since a later round may bring a commit from before it.
+    /// A time after the version's finds the signpost too, since a commit that is dated before it may be
+    /// on its way. In a backup every time does, since a later round may bring any commit.
     pub fn render(&self, schemas: &[Schema], history: &[Snapshot]) -> Value {
         let mut metadata = self.with_log(schemas, history);
         if self.lake.logs().objects().is_backup() {
@@ -155,6 +156,8 @@ impl Metadata<'_> {
             if history.is_empty() {
                 metadata["snapshots"] = json!([self.signpost()]);
             }
+        } else if let Some(log) = metadata.get_mut("snapshot-log").and_then(Value::as_array_mut) {
+            log.push(json!({"snapshot-id": SIGNPOST, "timestamp-ms": self.time.0 / 1000 + 1}));
         }
         metadata
     }

@@ -27,7 +27,7 @@ use crate::session::{Event, Opening, Session};
 const REVOKED: &str = "/this-query-might-see-a-transaction-in-one-table-and-not-in-another-so-run-it-\
                        again-or-put-a-time-or-a-pin-after-an-at-sign-in-the-namespace";
 /// An opening that has had no scan for this long refuses no load.
-const LONGEST_PLANNING: Duration = Duration::from_mins(10);
+pub(super) const LONGEST_PLANNING: Duration = Duration::from_mins(10);
 /// A load waits until an opening is this old, in case another query is about to scan it.
 const USUAL_PLANNING: Duration = Duration::from_secs(2);
 /// It waits longer before it is refused.
@@ -114,17 +114,13 @@ impl Catalog {
         try_join_all(Vec::from_iter(events.map(|event| self.record(client.id, event)))).await?;
         match is_torn {
             false => Ok(()),
-            true => Err(invalid(format!(
-                "this query might see a transaction in {:?} and not in another table. Run it again, \
-                 or put a time or a pin after an @ in the namespace",
-                view.table().name()
-            ))),
+            true => Err(torn(view)),
         }
     }
 
     /// Whether an opening lacks a change to its table that was saved together with one in `later`.
     /// True if its table's history is gone.
-    async fn is_behind(&self, opening: Opening, later: Opening) -> Result<bool> {
+    pub(super) async fn is_behind(&self, opening: Opening, later: Opening) -> Result<bool> {
         match self.first_missed(opening, later.table).await {
             Err(Failure::Lake(Error::NotFound(_) | Error::Expired(_))) => Ok(true),
             missed => Ok(missed?.is_some_and(|time| time <= later.time)),
@@ -143,6 +139,14 @@ impl Catalog {
         }
         Ok(None)
     }
+}
+
+pub(super) fn torn(view: &TableView) -> Failure {
+    invalid(format!(
+        "this query might see a transaction in {:?} and not in another table. Run it again, or put a \
+         time or a pin after an @ in the namespace",
+        view.table().name()
+    ))
 }
 
 /// If a table is as it was, Spark goes on with the handle that a frame had, and so with its list.

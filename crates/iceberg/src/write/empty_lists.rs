@@ -8,7 +8,7 @@ use super::summary::EMPTY_LISTS;
 use super::wish::Wish;
 use crate::client::Library;
 use crate::failure::{Result, invalid};
-use crate::null_lists;
+use crate::null_lists::{self, Misread};
 
 /// Refuses them, unless the job says that they are meant to be empty.
 pub async fn check(
@@ -18,7 +18,7 @@ pub async fn check(
     uploads: &[Upload],
     library: Library,
 ) -> Result<()> {
-    let names = null_lists::columns_at_risk(shape.definition());
+    let names = null_lists::columns_at_risk(shape.definition(), Misread::OfStructs);
     let are_meant = wish.summaries(EMPTY_LISTS).any(|it| it.eq_ignore_ascii_case("true"));
     if library != Library::PyIceberg || names.is_empty() || are_meant {
         return Ok(());

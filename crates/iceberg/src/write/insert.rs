@@ -16,7 +16,8 @@ pub struct Insert {
     table: Table,
     claims: KeySet,
     /// Every row with one of the keys meets this.
-    within: Filter,
+    pub within: Filter,
+    rows: usize,
 }
 
 impl Insert {
@@ -29,7 +30,8 @@ impl Insert {
         (!claims.is_empty()).then(|| {
             let bounds = Vec::from_iter(append.add.iter().map(of_key));
             let within = Filter::within(&Bounds::at_most(MOST_BOUNDS, &bounds));
-            Self { table: now.table().clone(), claims: claims.into_iter().collect(), within }
+            let (table, rows) = (now.table().clone(), claims.len());
+            Self { table, claims: claims.into_iter().collect(), within, rows }
         })
     }
 
@@ -37,6 +39,11 @@ impl Insert {
         let objects = self.table.lake().logs().objects();
         let keys = attach_keys(objects, self.table.id(), self.claims.clone()).await?;
         Ok(Change { keys, inserts: Some(self.within.clone()), ..append })
+    }
+
+    /// Whether it would put a key in a second row of this version.
+    pub async fn doubles_a_key(&self, view: &TableView) -> Result<bool> {
+        Ok(self.claims.len() < self.rows || self.is_taken_besides(IdSet::new(), view).await?)
     }
 
     /// The latest version, if it is after `seen` and no row with one of the keys has come since.

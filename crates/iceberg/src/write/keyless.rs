@@ -29,12 +29,8 @@ impl Doubt {
         Self { table: now.table().clone(), range, looked: seen.into(), rival: OnceLock::new() }
     }
 
-    /// A stream's batch reads nothing of its table.
     pub fn arises_in(now: &TableView, change: &Change) -> bool {
-        let is_blind = now.definition().properties.get(BLIND_APPENDS);
-        now.definition().key.is_empty()
-            && change.token.is_none()
-            && !is_blind.is_some_and(|it| it.eq_ignore_ascii_case("true"))
+        now.definition().key.is_empty() && !is_blind(now, change)
     }
 
     /// Fails if a rival has come since the last look, or if the commits since then have expired.
@@ -67,6 +63,13 @@ impl Doubt {
     }
 }
 
+/// Whether an append is known to have read nothing of its table: as a stream's batch, or by the
+/// table's word.
+pub fn is_blind(now: &TableView, append: &Change) -> bool {
+    let property = now.definition().properties.get(BLIND_APPENDS);
+    append.token.is_some() || property.is_some_and(|it| it.eq_ignore_ascii_case("true"))
+}
+
 async fn first_rival(view: &TableView, after: Version, range: &Filter) -> Result<Option<Version>> {
     let mut batches = pin!(view.log_view().commits_after(after).await?);
     while let Some(commits) = batches.try_next().await? {
@@ -77,7 +80,7 @@ async fn first_rival(view: &TableView, after: Version, range: &Filter) -> Result
     Ok(None)
 }
 
-fn is_rival(change: &Change, range: &Filter) -> bool {
+pub fn is_rival(change: &Change, range: &Filter) -> bool {
     match change.operation {
         Operation::Restore(_) => true,
         Operation::Compact | Operation::Resolve | Operation::Import => false,

@@ -1,18 +1,21 @@
 //! An engine's creates and commits, as ordinary commits to the log.
 
 mod adopt;
+mod append;
 mod define;
 mod empty_lists;
 mod files;
 mod insert;
 mod intent;
 mod keyless;
+mod labels;
 mod named;
 mod nulls;
 mod plan;
 mod positions;
 pub mod protocol;
 mod range;
+mod reads;
 mod repeat;
 mod replace;
 mod required;
@@ -20,6 +23,7 @@ mod rewrite;
 mod rows;
 mod save;
 mod seen;
+mod sources;
 mod summary;
 mod wish;
 
@@ -35,6 +39,7 @@ use ledgerline_format::{Basis, Change, Definition, FileName, Filter, layout};
 use serde_json::{Value, json};
 
 use self::adopt::{Adopted, Upload};
+use self::append::Append;
 use self::files::{FileEdit, Folder};
 use self::insert::Insert;
 use self::intent::{Intent, MERGE_INSERTS};
@@ -44,7 +49,7 @@ use self::protocol::{CommitTable, CreateTable, Requirement};
 use self::repeat::Identity;
 use self::required::Required;
 use self::seen::Seen;
-use self::summary::REPLACES;
+use self::summary::{POLARS, REPLACES};
 use self::wish::Wish;
 use crate::Catalog;
 use crate::client::{Client, Library};
@@ -54,13 +59,20 @@ use crate::mirror::{Served, metadata_of};
 use crate::names::NOW;
 use crate::properties;
 use crate::schema::Schema;
+use crate::session::{Event, Opening};
 
 /// How often an append is judged afresh, when the log refuses it for keys that it may not share.
 const MOST_REBASES: usize = 4;
 
 type Sender = (Library, Option<Client>);
-/// A table that has had a commit, and that commit's litter.
-type Saved = (TableId, Vec<String>);
+
+/// A table that has had a commit.
+struct Saved {
+    table: TableId,
+    /// None if the request changed nothing, or only repeated another.
+    made: Option<Version>,
+    litter: Vec<String>,
+}
 
 /// What a request does to a table.
 struct Prepared {
@@ -103,28 +115,6 @@ impl Prepared {
     fn refusal(&self) -> Option<Failure> {
         let unmet = self.required.as_ref().and_then(Required::refusal);
         unmet.or_else(|| self.doubt.as_ref()?.refusal())
-    }
-
-    /// It depends on `basis` only if it has keys, or may have read rows.
-    async fn append(
-        now: &TableView,
-        change: Change,
-        basis: Basis,
-        (insert, doubt): (Option<Insert>, Option<Doubt>),
-        uploads: &[Upload],
-    ) -> Result<Self> {
-        let table = now.table();
-        let Some(insert) = insert else {
-            let basis = match basis.read {
-                Some(_) => Some(basis),
-                // With a basis, the log marks it as a rival of other engines' new rows.
-                None => doubt.is_some().then(|| Basis { version: now.version(), ..basis }),
-            };
-            return Ok(Self { doubt, ..Self::new(table, change, basis, uploads) });
-        };
-        let change = insert.claim(change).await?;
-        let insert = basis.read.is_none().then_some(insert);
-        Ok(Self { insert, ..Self::new(table, change, Some(basis), uploads) })
     }
 
     /// Says whether it is an append that could be moved onto a later version.
@@ -186,13 +176,13 @@ impl Catalog {
         Ok((table, served.response(sender.0), Some(served)))
     }
 
-    /// Commits to one table, and gives its new metadata.
+    /// Commits to one table, and gives its new metadata and the version that it has made.
     pub async fn commit_table(
         &self,
         name: &str,
         request: CommitTable,
         sender: Sender,
-    ) -> Result<Served> {
+    ) -> Result<(Served, Option<Version>)> {
         let identity = Identity::of(&self.lake, &request);
         let commit = async {
             if request.requirements.iter().any(|r| matches!(r, Requirement::AssertCreate)) {
@@ -205,13 +195,17 @@ impl Catalog {
                 let replace = Box::pin(self.replace(&now, request, sender));
                 return replace.await.map_err(Failure::of_commit);
             }
-            let edit = self.edit(&now, request, sender).await.map_err(Failure::of_commit)?;
-            Ok((now.table().id(), self.finish(Vec::from_iter(edit)).await?))
+            let edit = self.edit(&now, request, sender).map_err(Failure::of_commit);
+            let (edit, opened) = try_join!(edit, self.strict_openings(sender))?;
+            let (made, litter) = self.finish(Vec::from_iter(edit), &opened, sender).await?;
+            Ok(Saved { table: now.table().id(), made, litter })
         };
-        let repeat = |failure| self.saved_before(identity, failure).map_ok(|it| (it, Vec::new()));
-        let (table, litter) = commit.or_else(repeat).await?;
+        let repeat = |table| Saved { table, made: None, litter: Vec::new() };
+        let saved = commit.or_else(|failure| self.saved_before(identity, failure).map_ok(repeat));
+        let Saved { table, made, litter } = saved.await?;
         let table = self.lake.table_by_id(table, name);
-        join!(self.after_commit(&table, sender), adopt::discard(&self.lake, litter)).0
+        let served = join!(self.after_commit(&table, sender), adopt::discard(&self.lake, litter)).0;
+        Ok((served?, made))
     }
 
     /// Commits to all of several tables, or to none.
@@ -222,8 +216,10 @@ impl Catalog {
             self.edit(&self.view(&name.writable()?, &NOW).await?, request, sender).await
         });
         let commit = async {
-            let edits = try_join_all(edits).await.map_err(Failure::of_commit)?;
-            let litter = self.finish(edits.into_iter().flatten().collect()).await?;
+            let edits = try_join_all(edits).map_err(Failure::of_commit);
+            let (edits, opened) = try_join!(edits, self.strict_openings(sender))?;
+            let edits = edits.into_iter().flatten().collect();
+            let (_, litter) = self.finish(edits, &opened, sender).await?;
             adopt::discard(&self.lake, litter).await;
             Ok(())
         };
@@ -251,10 +247,11 @@ impl Catalog {
         empty_lists::check(folder, &shape, &wish, &uploads, library).await?;
         let rows = folder.adopt(&shape, &uploads).await?.files;
         let rows = self.identified(&wish, &uploads, rows.into())?;
+        let created = Saved { table: id, made: None, litter: adopt::litter(&uploads) };
         match self.lake.writer().create_table_at(id, name, definition, rows).await {
             // It named a table that exists, and a batch that a stream has saved there.
-            Ok(saved) if saved.replayed => Ok((id, adopt::litter(&uploads))),
-            Ok(_) => self.grant_to_creator(id, name).await.map(|()| (id, adopt::litter(&uploads))),
+            Ok(saved) if saved.replayed => Ok(created),
+            Ok(_) => self.grant_to_creator(id, name).await.map(|()| created),
             // The id has its table, so this is a repeat, though perhaps with no snapshot to show it.
             Err(error @ Error::Conflict { .. }) => Err(Failure::Unknown(error.to_string())),
             Err(error) => Err(error.into()),
@@ -340,10 +337,22 @@ impl Catalog {
         empty_lists::check(folder, &shape, wish, &uploads, library).await?;
         // Its query may have found by either version that its keys were free.
         let version = planned.map_or(seen.basis, |planned| planned.min(seen.basis));
+        self.check_labels(now, wish, version, (library, client)).await?;
         if !edit.deletes.is_empty() {
             return self.change_by_position(now, wish, (&edit, &uploads), version).await.map(Some);
         }
-        let Adopted { files, claims } = folder.adopt(&shape, &uploads).await?;
+        // PyIceberg's delete, its upsert's search and its append go by the table that writes.
+        let is_lazy = library != Library::PyIceberg || wish.summaries(POLARS).next().is_some();
+        let brings_rows =
+            !matches!(intent, Intent::Append) && wish.snapshots.iter().any(|it| it.is_append());
+        let sources = async {
+            match is_lazy || brings_rows {
+                true => self.sources(now, wish, (library, client)).await,
+                false => Ok(None),
+            }
+        };
+        let (Adopted { files, claims }, sources) =
+            try_join!(folder.adopt(&shape, &uploads), sources)?;
         if edit.takes_bait {
             let (parent, shape) = (&parent_of(now, wish).await?, &shape);
             Deletion { parent, shape, edit: &edit, uploads: &uploads, claims: &claims }
@@ -352,19 +361,16 @@ impl Catalog {
         }
         let change = Change { definition, ..self.identified(wish, &uploads, files.into())? };
         let insert = Insert::of(now, &change, claims.clone());
-        let is_in_doubt = Doubt::arises_in(now, &change)
-            && self.may_upsert(wish, &intent, &uploads, client).await?;
+        let may_upsert = wish.summaries(MERGE_INSERTS).any(|rows| rows != "0")
+            || uploads.iter().any(|it| it.is_appended);
+        let is_in_doubt = may_upsert && Doubt::arises_in(now, &change);
         let doubt = is_in_doubt
             .then(|| Doubt::of(now, version, intent.range_searched(wish, &edit, version)));
         let change = match intent {
             Intent::Append => {
-                // With no snapshot there was no bait, so this may be an overwrite. Its retry tells.
-                let may_overwrite =
-                    library == Library::PyIceberg && wish.parent(folder.table)? == 0;
-                let basis =
-                    Basis { version, read: may_overwrite.then_some(Filter::ALL), seen: None };
-                let append = Prepared::append(now, change, basis, (insert, doubt), &uploads);
-                return append.await.map(Some);
+                let append = Append { change, version, insert, doubt };
+                let prepared = append.prepare(now, wish, (library, sources), &uploads);
+                return prepared.await.map(Some);
             }
             Intent::Edit if edit.matched_nothing() && uploads.is_empty() => {
                 return Ok(alter(now.table(), change.definition));
@@ -383,6 +389,15 @@ impl Catalog {
                 seen = seen.up_to_its_move(parent.version());
             }
         }
+        let only_inserts = edit.removed.is_empty() && wish.summaries(MERGE_INSERTS).count() > 0;
+        if let Some(insert) = insert.as_ref().filter(|_| only_inserts) {
+            append::check_keys(now, version, insert).await?;
+        }
+        if let Some(sources) = sources {
+            let versions = (version, seen.basis);
+            sources.check_rewrite(versions, &parent, (wish, &edit), (&change, insert)).await?;
+        }
+        let client = client.filter(|_| library == Library::Java);
         let noted = client.filter(|it| it.query.is_none()).zip(seen.moved);
         let loads = noted.map(|(client, moved)| self.loads(client, folder.table, moved));
         let loads = OptionFuture::from(loads).await.transpose()?;
@@ -425,29 +440,6 @@ impl Catalog {
         })
     }
 
-    /// Whether the write may insert a row for want of having found it.
-    async fn may_upsert(
-        &self,
-        wish: &Wish,
-        intent: &Intent,
-        uploads: &[Upload],
-        client: Option<Client>,
-    ) -> Result<bool> {
-        if wish.summaries(MERGE_INSERTS).any(|rows| rows != "0") {
-            return Ok(true);
-        }
-        if !uploads.iter().any(|it| it.is_appended) {
-            return Ok(false);
-        }
-        // Only Iceberg's Java library reports its scans.
-        match (client, intent) {
-            (Some(client @ Client { reports: true, handle: Some(handle), .. }), Intent::Append) => {
-                Ok(self.may_have_scanned(client, handle).await?)
-            }
-            _ => Ok(true),
-        }
-    }
-
     /// A change with its labels, and with all by which the log will know a repeat.
     fn identified(&self, wish: &Wish, uploads: &[Upload], change: Change) -> Result<Change> {
         let now = self.lake.logs().objects().now();
@@ -460,15 +452,22 @@ impl Catalog {
         })
     }
 
-    /// Saves them all, and gives their litter.
-    async fn finish(&self, mut prepared: Vec<Prepared>) -> Result<Vec<String>> {
+    /// Saves them all, unless a serializable table has changed since it was `opened`. Gives the first
+    /// table's new version, and their litter.
+    async fn finish(
+        &self,
+        mut prepared: Vec<Prepared>,
+        opened: &[Opening],
+        (library, client): Sender,
+    ) -> Result<(Option<Version>, Vec<String>)> {
         if prepared.iter().all(|it| it.edit.change.is_none()) {
-            return Ok(Vec::new());
+            return Ok((None, Vec::new()));
         }
+        self.add_reads(&mut prepared, opened).await?;
         let mut rebases = 0..MOST_REBASES;
-        loop {
+        let made = loop {
             let failure = match self.save(&prepared).await {
-                Ok(()) => break,
+                Ok(made) => break made,
                 Err(failure) if failure.is_refusal() => {
                     prepared.iter().find_map(Prepared::refusal).unwrap_or(failure)
                 }
@@ -486,8 +485,12 @@ impl Catalog {
             if !moved.await.map_err(Failure::of_commit)?.contains(&true) {
                 return Err(failure);
             }
+        };
+        if let Some(client) = client.filter(|_| library == Library::DuckDb && !opened.is_empty()) {
+            // A failure can only have its next commit refused.
+            self.record(client.id, Event::Committed).await.ok();
         }
-        Ok(prepared.into_iter().flat_map(|it| it.litter).collect())
+        Ok((made, prepared.into_iter().flat_map(|it| it.litter).collect()))
     }
 
     async fn after_commit(&self, table: &Table, (library, client): Sender) -> Result<Served> {

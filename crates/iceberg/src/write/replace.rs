@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline::{Definition, TableOptions, TableView, Target, Version};
+use ledgerline::{Definition, TableOptions, TableView, Version};
 use ledgerline_data::evolve::children_mut;
 use ledgerline_data::{Shape, replace};
 use ledgerline_format::{ColumnId, Field};
@@ -14,6 +14,7 @@ use ledgerline_format::{ColumnId, Field};
 use super::files::Folder;
 use super::protocol::{CommitTable, PartitionField, Requirement, Spec, Update};
 use super::required::Required;
+use super::sources::Touched;
 use super::wish::Wish;
 use super::{Saved, Sender, adopt, define, empty_lists, plan};
 use crate::Catalog;
@@ -103,32 +104,35 @@ impl Catalog {
         let uploads = folder.uploads(&theirs, &edit).await?;
         empty_lists::check(folder, &theirs, &wish, &uploads, library).await?;
         let loads = uploads.iter().filter_map(|it| it.load).chain(wish.moved(&self.lake));
-        let since = loads.map(|it| it.version).fold(first_seen(now, client).await?, Version::min);
+        let since =
+            loads.map(|it| it.version).fold(self.first_seen(now, client).await?, Version::min);
+        self.check_labels(now, &wish, since, (library, client)).await?;
+        if let Some(sources) = self.sources(now, &wish, (library, client)).await? {
+            sources.check_older(since, &Touched::everything()).await?;
+        }
         let rows = folder.adopt_as((&theirs, &ours), &uploads).await?.files;
         let rows = self.identified(&wish, &uploads, rows.into())?;
-        table.commit_replacement(since, next, rows).await.map_err(super::save::failure)?;
-        Ok((table.id(), adopt::litter(&uploads)))
+        let commit = table.commit_replacement(since, next, rows).await;
+        let made = Some(commit.map_err(super::save::failure)?.version);
+        Ok(Saved { table: table.id(), made, litter: adopt::litter(&uploads) })
     }
-}
 
-/// The oldest version that a client's token shows it may have read.
-async fn first_seen(now: &TableView, client: Option<Client>) -> Result<Version> {
-    let (table, mut version) = (now.table(), now.version());
-    if let Some(handle) = client.and_then(|it| it.handle) {
-        if handle.table != table.id() {
-            return Err(Failure::Outdated("another table has taken its name".to_owned()));
+    /// The oldest version that a client's token shows it may have read.
+    async fn first_seen(&self, now: &TableView, client: Option<Client>) -> Result<Version> {
+        let (table, mut version) = (now.table(), now.version());
+        if let Some(handle) = client.and_then(|it| it.handle) {
+            if handle.table != table.id() {
+                return Err(Failure::Outdated("another table has taken its name".to_owned()));
+            }
+            version = version.min(handle.opened);
         }
-        version = version.min(handle.opened);
+        // Its query loads the table once to read it, and again to replace it.
+        if let Some(query) = client.and_then(|it| it.query) {
+            let lost = || Failure::Outdated("what this query read is forgotten".to_owned());
+            version = version.min(self.first_opened(query, table.id()).await?.ok_or_else(lost)?);
+        }
+        Ok(version)
     }
-    // Its query loads the table once to read it, and again to replace it.
-    if let Some(query) = client.and_then(|it| it.query).filter(|it| it.began < now.timestamp()) {
-        let then = table.lake().logs().view(table.id(), Target::AsOf(query.began)).await;
-        version = match then {
-            Err(ledgerline::Error::NotFound(_)) => 0,
-            then => version.min(then?.mark.version),
-        };
-    }
-    Ok(version)
 }
 
 fn redefine(

@@ -19,7 +19,9 @@ const INSPECTIONS_AT_ONCE: usize = 2;
 impl Catalog {
     /// A batch that was saved, and then undone by a restore, is saved again. The log would not take
     /// it from the same writer, so it goes by a name that also says which restore it follows.
-    pub(super) async fn save(&self, prepared: &[Prepared]) -> Result<()> {
+    ///
+    /// Gives the version that it has made in the first table, if any.
+    pub(super) async fn save(&self, prepared: &[Prepared]) -> Result<Option<Version>> {
         let mut edits = Vec::from_iter(prepared.iter().map(|it| it.edit.clone()));
         let first_attempt = edits.clone();
         let mut is_undone = false;
@@ -33,7 +35,7 @@ impl Catalog {
                 result => result.map_err(failure)?,
             };
             if !saved.replayed {
-                return Ok(());
+                return Ok(saved.marks.first().map(|mark| mark.version));
             }
             is_undone = false;
             for ((edit, first), mark) in edits.iter_mut().zip(&first_attempt).zip(&saved.marks) {
@@ -51,7 +53,7 @@ impl Catalog {
                 return Err(invalid("this batch was saved before, and a restore has undone it"));
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     async fn commit(&self, edits: Vec<Edit>, prepared: &[Prepared]) -> ledgerline::Result<Saved> {

@@ -34,6 +34,15 @@ def run_kept():
     return kept[-1].select("*").collect()
 
 
+def copy(table, way):
+    """Keeps a table's rows in Spark, and gives the name by which to read them."""
+    if way == "cache":
+        spark.sql(f"CACHE TABLE {table}")
+        return table
+    spark.table(table).localCheckpoint().createOrReplaceTempView("copy")
+    return "copy"
+
+
 def in_new_session(text):
     spark.newSession().sql(text)
 
