@@ -144,6 +144,7 @@ class Engine:
     """A program of jvm/, which answers each line of the pipe `requests`. It ends by SIGKILL."""
 
     def __init__(self, arguments, folder, settings):
+        self.is_spark = JVM / "spark_driver.py" in arguments
         (folder / "requests").unlink(missing_ok=True)
         os.mkfifo(folder / "requests")
         self.requests = os.open(folder / "requests", os.O_RDWR)

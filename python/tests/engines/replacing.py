@@ -43,11 +43,13 @@ def check_a_replace(engine: Engine, lake: ll.Lake, at: str, partitioned: str) ->
     with pytest.raises(EngineError, match=r"(?i)division by zero"):
         engine.sql(f"CREATE OR REPLACE TABLE {at}r AS SELECT 1 / (id - 2) AS id FROM {at}r")
     table.append({"id": [4]}, writer="feed", sequence=1)
+    # It shows no scan, so Spark's would answer for what its session has read.
+    anew = "in_new_session" if engine.is_spark else "sql"
     with pytest.raises(EngineError, match=r"reset the writers.*feed"):
-        engine.sql(f"CREATE OR REPLACE TABLE {at}r (id bigint)")
+        engine.call(anew, f"CREATE OR REPLACE TABLE {at}r (id bigint)")
     assert ids(table.scan()) == [2, 3, 4]
     table.reset_writer("feed")
-    engine.sql(f"CREATE OR REPLACE TABLE {at}r (id bigint)")
+    engine.call(anew, f"CREATE OR REPLACE TABLE {at}r (id bigint)")
     assert table_of(engine, f"SELECT * FROM {at}r") == []
     table.restore(before)
     assert table_of(engine, f"SELECT id, kg FROM {at}r ORDER BY id") == [[1, 10], [2, 20]]

@@ -39,7 +39,7 @@ def test_pyiceberg_finds_no_rows_for_a_time_until_the_backup_is_taken_over(backu
     table.append(rows(3))
     backup.load("empty").append(rows(3))
     table = backup.load("t")
-    found = table.snapshot_as_of_timestamp(int(time.time() * 1000) + 1000)
+    found = table.snapshot_as_of_timestamp(table.metadata.last_updated_ms)
     assert sorted(table.scan(snapshot_id=found.snapshot_id).to_arrow()["id"].to_pylist()) == [1, 3]
     assert ids(backup.lake.table("empty").scan()) == [3]
 

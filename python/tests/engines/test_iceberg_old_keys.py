@@ -144,8 +144,9 @@ def test_duckdb_doubles_no_key_of_a_transaction_that_it_stopped_short_of(
                    WHERE NOT EXISTS (FROM lake."default".t WHERE id = {id})""")
     if is_restored:
         native.restore(native.version())
-    if 7 in rivals:
-        with pytest.raises(duckdb.TransactionException, match="same key"):
+    if 7 in rivals or is_restored:
+        why = "same key" if 7 in rivals else "range"
+        with pytest.raises(duckdb.TransactionException, match=why):
             db.sql("COMMIT")
         assert ids(native.scan()) == before + sorted(rivals)
     else:

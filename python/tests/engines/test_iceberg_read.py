@@ -354,7 +354,7 @@ def test_a_version_that_only_duckdb_has_loaded_begins_the_history(catalog):
 
 @pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="it says to name the version")
 def test_a_snapshot_from_before_a_replace_can_be_read(catalog):
-    """PyIceberg binds a filter to the new columns, and so would find no row if it were shown them."""
+    """PyIceberg binds a filter to the new columns, so it would find no row in the old files."""
     version = catalog.lake.create_table("t", SCHEMA).append(rows(1, 2)).version
     catalog.load("t")
     catalog.lake.sql("CREATE OR REPLACE TABLE t AS SELECT 9 AS id")

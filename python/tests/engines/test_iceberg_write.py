@@ -52,6 +52,7 @@ def test_create_write_rename_drop(catalog):
     native.delete("id = 1")
     table.refresh().delete("id = 2")
     assert ids(native.scan()) == [3, 4, 5]
+    table = catalog.load("t", "sales")
     table.overwrite(rows(6, depot="bern"), "depot = 'bern'")
     table.upsert(rows(3, 7, depot="riga"), join_cols=["id"])
     assert ids(native.scan(where="depot = 'riga'")) == [3, 7]

@@ -86,7 +86,8 @@ def test_statements_that_scan_nothing_hold_no_table_back(spark, catalog):
                 spark.sql(f"SELECT * FROM {name} LIMIT 0")
             while pair.count < 2:
                 pair.add()
-            spark.sql(statement.format(b))
+            # An overwrite shows no scan, so it would answer for the loads above.
+            spark.call("in_new_session" if "OVERWRITE" in statement else "sql", statement.format(b))
             assert ids(pair.tables[1].scan()) == expected, (statement, filled)
 
 

@@ -394,7 +394,9 @@ impl Catalog {
             append::check_keys(now, version, insert).await?;
         }
         if let Some(sources) = sources {
-            let versions = (version, seen.basis);
+            // With no file, only its handle tells which load it wrote by.
+            let handle = client.and_then(|it| it.handle).filter(|_| uploads.is_empty());
+            let versions = (handle.map_or(version, |it| it.opened.min(version)), seen.basis);
             sources.check_rewrite(versions, &parent, (wish, &edit), (&change, insert)).await?;
         }
         let client = client.filter(|_| library == Library::Java);
