@@ -37,7 +37,7 @@ That question is also asked after a true miss, which the catalog has seen, and b
 So the guard stands down if the client has had a true miss since it last loaded that table. Twins are now given only for the last hour, so a table that has been quiet for longer needs no guard.
 
 **What is left.** After such a true miss, DuckDB 1.5 still reads the frame, as it does [beside another cursor](reviews/catalog-without-guesses.md). `CREATE SCHEMA IF NOT EXISTS` of a namespace is refused once if it comes within 30 seconds of a read in it. DuckDB prints only the status of that refusal, even with a reason phrase of our own.
-`test_what_the_guard_of_duckdb_1s_misses_costs_and_leaves` has both.
+`test_what_the_guard_of_duckdb_1s_misses_costs` and `test_duckdb_1_reads_no_frame_for_a_time_after_a_true_miss` have both.
 
 ## ClickHouse
 

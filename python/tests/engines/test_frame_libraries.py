@@ -46,7 +46,6 @@ def test_a_snapshot_property_becomes_a_label_and_is_shown_again(catalog, name):
     assert engine.current_snapshot().summary[name] == "1"
     for run in 2, 3:
         change = prepare(catalog, "t", lambda t, run=run: t.append(rows(run), {name: str(run)}))
-        assert send(catalog, change) == 406, "this client is shown no label"
         assert send_as_pyiceberg(catalog, change) == 204
         table.append(rows(10 + run))
     assert [it.labels.get(name) for it in table.history()[:5]] == [None, "3", None, "2", "1"]
@@ -69,6 +68,12 @@ def test_no_value_is_shown_that_an_unread_commit_may_have_replaced(catalog):
         catalog.load("t").append(rows(1), {"run": "1"})
     catalog.load("t").append(rows(5), {"other": "1"})
     assert ids(table.scan()) == [1, 2, 3, 4, 5]
+
+
+def test_a_client_that_is_shown_no_snapshot_property_may_set_none(catalog):
+    table = catalog.lake.create_table("t", SCHEMA)
+    change = prepare(catalog, "t", lambda t: t.append(rows(1), {"run": "1"}))
+    assert (send(catalog, change), table.version()) == (406, 0)
 
 
 @pytest.mark.parametrize("given", [{"run": "x" * 3000}, {"ledgerline.replace": "true"}])

@@ -149,3 +149,17 @@ def test_four_statements_of_sparks_that_scan_nothing_are_not_taken_for_one_query
         load(name)
     pair.add()
     assert load(b) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the table has only 1")
+def test_a_write_from_both_a_scan_and_a_checkpoint_undoes_nothing(catalog):
+    """A query, and later an overwrite from a scan alone, send the same."""
+    table = catalog.lake.create_table("t", SCHEMA)
+    url, headers = f"{catalog.url}/v1/namespaces/default/tables/t", headers_of(catalog, SPARK)
+    for id in 1, 2:
+        table.append(rows(id))
+        token = requests.get(f"{url}?snapshots=all", headers=headers).json()["config"]["token"]
+        handle = headers | {"Authorization": f"Bearer {token}"}
+        requests.post(f"{url}/metrics", json={"report-type": "scan-report"}, headers=handle)
+    requests.post(url, json=prepare(catalog, "t", lambda t: t.overwrite(rows(1))), headers=handle)
+    assert ids(table.scan()) == [1, 2]
