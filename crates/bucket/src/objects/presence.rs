@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use ledgerline_format::{Error, LogId, Result, layout};
+use ledgerline_format::backup::round_key;
+use ledgerline_format::{Error, LogId, Result, Time, layout};
 
 use super::{Hedging, Objects};
 
@@ -38,8 +39,7 @@ impl Objects {
             let _alone = presence.looking.lock().await;
             if unseen().is_some() && !self.reads_a_lake().await? {
                 if presence.may_create {
-                    self.bucket.check_safe_to_write()?;
-                    self.create_anywhere(layout::MARKER, MARKER_TEXT).await?;
+                    self.mark_lake().await?;
                 } else if !self.lists_a_lake().await? {
                     return Err(Error::NoLake(presence.uri.clone()));
                 }
@@ -49,6 +49,23 @@ impl Objects {
         };
         // Boxed because every write holds this future.
         Box::pin(self.in_time(look)).await
+    }
+
+    /// Writes the marker, unless it is there.
+    pub async fn mark_lake(&self) -> Result<()> {
+        self.bucket.check_safe_to_write()?;
+        self.create_anywhere(layout::MARKER, MARKER_TEXT).await.map(drop)
+    }
+
+    /// The store's date on the lake's first object, which no copy of the lake shares. A lake that began
+    /// as a backup has a first round and no marker, and one that 0.1.0 started may have neither.
+    pub async fn founded(&self) -> Result<Option<Time>> {
+        for key in [layout::MARKER.to_owned(), round_key(0)] {
+            if let Some(first) = self.get(&key, None, Hedging::Prompt).await? {
+                return Ok(Some(first.modified));
+            }
+        }
+        Ok(None)
     }
 
     pub(super) fn note_found(&self, key: &str) {

@@ -112,9 +112,10 @@ impl Catalog {
         }
         let rows = folder.adopt_as((&theirs, &ours), &uploads).await?.files;
         let rows = self.identified(&wish, &uploads, rows.into())?;
-        let commit = table.commit_replacement(since, next, rows).await;
-        let made = Some(commit.map_err(super::save::failure)?.version);
-        Ok(Saved { table: table.id(), made, litter: adopt::litter(&uploads) })
+        let saved = table.commit_replacement(since, next, rows).await;
+        let made = saved.map_err(super::save::failure)?.version;
+        self.caller.note_saved(table.name(), made);
+        Ok(Saved { table: table.id(), made: Some(made), litter: adopt::litter(&uploads) })
     }
 
     /// The oldest version that a client's token shows it may have read.
