@@ -5,6 +5,7 @@ import time
 from datetime import UTC, datetime
 
 import duckdb
+import pyarrow.parquet as pq
 import pytest
 from conftest import SCHEMA, ids, rows, wait_until
 from gateway import gateway
@@ -224,3 +225,14 @@ def test_duckdb_2_stages_a_table_and_saves_all_or_nothing(catalog):
     assert (catalog.lake.tables(), table.version()) == (["a"], 0)
     catalog.duckdb(TOKEN).execute("CREATE TABLE lake.default.t AS SELECT 1 AS id")
     assert ids(catalog.lake.table("t").scan()) == [1]
+
+
+@pytest.mark.xfail(not IS_DUCKDB_1, strict=True, raises=duckdb.Error, reason="an internal error")
+def test_duckdb_reads_a_member_of_a_struct_that_an_imported_file_lacks(catalog, tmp_path):
+    catalog.lake.sql("CREATE TABLE t (id bigint, s struct<x bigint, y bigint>)")
+    catalog.lake.table("t").append([{"id": 2, "s": {"x": 5, "y": 6}}])
+    pq.write_table(rows(1).select(["id"]), tmp_path / "old.parquet")
+    catalog.lake.import_files("t", [tmp_path / "old.parquet"])
+    catalog.restart("--allow-imports", tmp_path)
+    members = catalog.duckdb().execute("SELECT id, s.x FROM lake.default.t").fetchall()
+    assert sorted(members) == [(1, None), (2, 5)]

@@ -192,3 +192,12 @@ def test_a_null_list_of_structs_is_not_saved_as_an_empty_one(catalog, values):
         creation.commit_transaction()
     catalog.load("t").append(rows.take([1]), {"ledgerline.empty-lists": "true"})
     assert by_id(table.scan().to_arrow()) == by_id(rows)[:2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it also gives the row 1")
+def test_pyiceberg_leaves_out_the_nulls_of_a_column_that_a_file_lacks(catalog):
+    table = catalog.lake.create_table("t", pa.schema({"id": pa.int64()}))
+    table.append({"id": [1]})
+    table.add_column(pa.field("w", pa.int64()))
+    table.append({"id": [2, 3], "w": [1, 5]})
+    assert ids(catalog.load("t").scan("w <> 1")) == [3]
