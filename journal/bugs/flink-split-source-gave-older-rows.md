@@ -11,3 +11,4 @@
 **Cost.** A split whose branches have different keys was right, and must now be allowed by name. A program's `rebalance()` on such a route no longer spreads its work.
 
 **Test.** `AppendOrderTest`.
+Of all the queries in the module's earlier tests, one met the new refusal: `DecimalsTest` splits a table into branches with keys of their own, and now allows that.

@@ -60,6 +60,8 @@ class DecimalsTest extends WithSql {
     if (isBatch) {
       connect(EnvironmentSettings.inBatchMode());
     }
+    // Each branch has keys of its own.
+    allow("split-sources");
     run(
         """
         INSERT INTO narrow
