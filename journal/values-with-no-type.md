@@ -14,6 +14,8 @@
 
 **Cost.** Until then `[]` and `{}` are read back as null, so the write warns of them by name. A list that has only nulls is refused, since its length would be lost. `create --from` must give every column a type, so it still makes text of nulls, with a warning, and it refuses `{}` by name.
 
+The warning [later became a refusal](bugs/empty-lists-read-as-null.md).
+
 At first a CSV file's `""` was left out too, since the guess takes blank text for null. That lost a value which 0.3.0 had kept, so such a column is text again.
 Python gets the warning through `logging`. With `warnings.warn`, a filter could raise an error from a write that was saved.
 

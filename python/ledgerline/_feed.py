@@ -45,11 +45,6 @@ def feed(
         raise
     finally:
         call.abandon()
-    for warning in call.warnings():
-        import logging
-
-        # A filter could turn `warnings.warn` into an error, though the write is saved.
-        logging.getLogger("ledgerline").warning(warning)
     return result
 
 

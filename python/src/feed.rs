@@ -5,7 +5,6 @@
 //! a [`Feed`], with no frame of Rust's beneath it, and only while the call is waiting for rows.
 //! Stopped anywhere else, the call might hold a lock that this code needs.
 
-use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::Poll;
 
@@ -46,7 +45,6 @@ struct Call {
 pub struct Feed {
     call: Local<Mutex<Option<Call>>>,
     with_schemas: bool,
-    warnings: Arc<Mutex<BTreeSet<String>>>,
 }
 
 impl Feed {
@@ -59,11 +57,7 @@ impl Feed {
         let outcome = |value: T| Box::new(|py: Python<'_>| value.into_py_any(py)) as Outcome;
         let work = call(Rows::stream(rows_from(slot.clone()))).map_ok(outcome).boxed();
         let call = Call { slot, work, receiver: Receiver::default() };
-        Self {
-            call: Local::new(Mutex::new(Some(call))),
-            with_schemas: false,
-            warnings: Arc::default(),
-        }
+        Self { call: Local::new(Mutex::new(Some(call))), with_schemas: false }
     }
 
     /// Has an empty batch come before each stream, for a call that needs the columns of no rows.
@@ -77,13 +71,9 @@ impl Feed {
         T: for<'py> IntoPyObject<'py> + Send + 'static,
         F: Future<Output = Result<T, Error>> + Send + 'static,
     {
-        let warnings = Arc::<Mutex<BTreeSet<String>>>::default();
-        let noted = warnings.clone();
-        let warn = move |warning| _ = lock(&noted).insert(warning);
         Self {
             with_schemas: merge_schema,
-            warnings,
-            ..Self::new(|rows| write(rows.merge_schema(merge_schema).warning_by(warn)))
+            ..Self::new(|rows| write(rows.merge_schema(merge_schema)))
         }
     }
 
@@ -128,11 +118,6 @@ impl Feed {
         let Call { slot, work, .. } = self.take()?;
         *lock(&slot) = Slot::Ended;
         run(py, work)?(py)
-    }
-
-    /// What the call has warned of.
-    fn warnings(&self) -> Vec<String> {
-        lock(&self.warnings).iter().cloned().collect()
     }
 
     /// Drops the call, if it has not ended.

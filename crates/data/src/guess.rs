@@ -24,6 +24,10 @@ struct Leaf {
     /// The most digits before a point and after one. None once a value is no plain number.
     places: Option<(i64, i64)>,
     has_fraction: bool,
+    /// Whether its values are text, which does not say that one is a number.
+    is_of_text: bool,
+    /// Whether one is digits with an E among them, which is a number only beside fractions.
+    may_have_codes: bool,
     has_zoned: bool,
     has_local: bool,
     has_clock: bool,
@@ -61,7 +65,7 @@ impl Guess {
             candidates
                 .extend([None, Some("UTC".into())].map(|zone| DataType::Timestamp(unit, zone)));
         }
-        let leaf = Leaf { candidates, places: Some((0, 0)), ..Leaf::default() };
+        let leaf = Leaf { candidates, places: Some((0, 0)), is_of_text: true, ..Leaf::default() };
         Self { first: DataType::Utf8, leaves: vec![leaf] }
     }
 
@@ -147,6 +151,7 @@ impl Leaf {
         self.candidates.retain(|kind| later.candidates.contains(kind));
         self.widen(later.places);
         self.has_fraction |= later.has_fraction;
+        self.may_have_codes |= later.may_have_codes;
         self.has_zoned |= later.has_zoned;
         self.has_local |= later.has_local;
         self.has_clock |= later.has_clock;
@@ -177,11 +182,18 @@ impl Leaf {
         if is_code {
             self.candidates.retain(|kind| !kind.is_numeric());
         }
-        self.has_fraction |= !is_whole;
+        // Such as the part 4812E07. Programs print an exponent with a point or a sign.
+        let is_unmarked = self.is_of_text
+            && number.is_some()
+            && text.bytes().all(|it| it.is_ascii_digit() || b"eE".contains(&it));
+        *if is_unmarked { &mut self.may_have_codes } else { &mut self.has_fraction } |= !is_whole;
         self.widen(number.map(|number| number.places()));
     }
 
     fn kind(&self) -> Option<DataType> {
+        if self.may_have_codes && !self.has_fraction {
+            return None;
+        }
         // Whole numbers never become floats, in which two ids may be one.
         let suits = |kind: &&DataType| match kind {
             DataType::Date32 => !self.has_clock,

@@ -2,7 +2,6 @@
 //! structs that hold nothing else. A type for them would be a guess, which could never be changed.
 
 use arrow::array::{Array, ArrayRef, AsArray, StructArray, make_array};
-use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields};
 use ledgerline_format::Result;
 
@@ -45,29 +44,20 @@ pub fn unknown(given: &Fields, known: &Fields) -> Vec<String> {
 }
 
 /// The same rows without the fields, at any depth, that have no type and are not `known`.
-/// It adds to `nulled` the names of those that hold more than nulls, such as empty lists.
-pub fn trimmed(
-    rows: &StructArray,
-    known: &Fields,
-    nulled: &mut Vec<String>,
-) -> Result<StructArray> {
+/// It fails if one holds more than nulls, such as an empty list, which would be read back as null.
+pub fn trimmed(rows: &StructArray, known: &Fields) -> Result<StructArray> {
     let (mut fields, mut columns) = (Vec::new(), Vec::new());
     for (field, column) in rows.fields().iter().zip(rows.columns()) {
         let column = match known.find(field.name()) {
-            Some((_, own)) => trimmed_within(column, own.data_type(), nulled)?,
+            Some((_, own)) => trimmed_within(column, own.data_type())?,
             None if typed_field(field).is_some() => column.clone(),
-            None if has_items(column)? => {
+            None if column.logical_null_count() == column.len() => continue,
+            None => {
                 return Err(invalid(format!(
-                    "the new column or field {:?} has lists of nothing but nulls, which tell no \
-                     type: give them one, or add it to the table first",
+                    "the new column or field {:?} has only lists or structs with no value in them, \
+                     which tell no type: give it one, or add it to the table first",
                     field.name()
                 )));
-            }
-            None => {
-                if column.logical_null_count() < column.len() {
-                    nulled.push(field.name().clone());
-                }
-                continue;
             }
         };
         fields.push(Field::clone(field).with_data_type(column.data_type().clone()));
@@ -77,22 +67,15 @@ pub fn trimmed(
         .map_err(invalid)
 }
 
-fn trimmed_within(
-    column: &ArrayRef,
-    known: &DataType,
-    nulled: &mut Vec<String>,
-) -> Result<ArrayRef> {
+fn trimmed_within(column: &ArrayRef, known: &DataType) -> Result<ArrayRef> {
     match (column.data_type(), known) {
         (DataType::Struct(_), DataType::Struct(known)) => {
-            Ok(make_array(trimmed(column.as_struct(), known, nulled)?.into_data()))
+            Ok(make_array(trimmed(column.as_struct(), known)?.into_data()))
         }
         (kind, _) if let Some((item, known)) = item_of(kind).zip(item_of(known)) => {
             let data = column.to_data();
-            let items = trimmed_within(
-                &make_array(data.child_data()[0].clone()),
-                known.data_type(),
-                nulled,
-            )?;
+            let items =
+                trimmed_within(&make_array(data.child_data()[0].clone()), known.data_type())?;
             if items.data_type() == item.data_type() {
                 return Ok(column.clone());
             }
@@ -109,14 +92,4 @@ fn trimmed_within(
         }
         _ => Ok(column.clone()),
     }
-}
-
-/// Whether some list within it is not empty, so that more than a null would be lost with it.
-fn has_items(column: &ArrayRef) -> Result<bool> {
-    if let Some(structs) = column.as_struct_opt() {
-        return structs.columns().iter().try_fold(false, |any, it| Ok(any || has_items(it)?));
-    }
-    let Some(item) = item_of(column.data_type()) else { return Ok(false) };
-    let lists = cast(column, &DataType::LargeList(item)).map_err(invalid)?;
-    Ok(lists.as_list::<i64>().iter().flatten().any(|items| !items.is_empty()))
 }

@@ -1,6 +1,5 @@
 //! The columns that a write with `merge_schema` needs, before any commit has saved them.
 
-use std::collections::BTreeSet;
 use std::slice::from_ref;
 use std::sync::Arc;
 
@@ -12,7 +11,6 @@ use ledgerline_format::Premise;
 use serde::{Deserialize, Serialize};
 
 use crate::draft::omissions::NOTES_COLUMN;
-use crate::input::Warn;
 use crate::{Definition, Missing, Result, Rows};
 
 /// A definition to write by, and the saved one that it was made from.
@@ -102,22 +100,10 @@ impl Gathered {
         }
     }
 
-    /// The rows again. A new column or field with no type has no value, so it is left out. It warns
-    /// once of each that is not all null.
-    pub fn rows(self, shape: Shape, warn: Option<Warn>) -> Rows {
-        let warn = warn.unwrap_or_else(|| Arc::new(|warning| tracing::warn!("{warning}")));
-        let mut told = BTreeSet::new();
-        let mut trim = move |batch: RecordBatch| {
-            let mut nulled = Vec::new();
-            let rows = untyped::trimmed(&batch.into(), shape.schema().fields(), &mut nulled)?;
-            for name in nulled.iter().filter(|&name| told.insert(name.clone())) {
-                warn(format!(
-                    "the new column or field {name:?} has only lists or structs with no value in \
-                     them, which tell no type. It is left out, so these rows will have null there. \
-                     To keep them as they are, give it a type, or add it to the table first"
-                ));
-            }
-            Ok(RecordBatch::from(rows))
+    /// The rows again. A new column or field with no type has only nulls, so it is left out.
+    pub fn rows(self, shape: Shape) -> Rows {
+        let trim = move |batch: RecordBatch| {
+            untyped::trimmed(&batch.into(), shape.schema().fields()).map(RecordBatch::from)
         };
         Rows::stream(stream::iter(self.spool.batches().map(move |batch| trim(batch?))))
     }

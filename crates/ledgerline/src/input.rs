@@ -27,11 +27,7 @@ pub struct Rows {
     may_be_empty: bool,
     pub(crate) missing: Missing,
     pub(crate) merges_schema: bool,
-    /// Who is told of values that `merge_schema` cannot keep. By default it is the log.
-    pub(crate) warn: Option<Warn>,
 }
-
-pub(crate) type Warn = Arc<dyn Fn(String) + Send + Sync>;
 
 impl Rows {
     /// The name of a column of text by which each row of an upsert may list fields that it leaves
@@ -61,11 +57,6 @@ impl Rows {
         Self { merges_schema, ..self }
     }
 
-    /// Gives the warnings of [`Self::merge_schema`] to a function, and not to the log.
-    pub fn warning_by(self, warn: impl Fn(String) + Send + Sync + 'static) -> Self {
-        Self { warn: Some(Arc::new(warn)), ..self }
-    }
-
     /// The same rows, which end in an error if they are none and must not be.
     pub(crate) fn for_overwrite(self) -> Self {
         let Self { mut batches, may_be_empty: mut may_end, .. } = self;
@@ -75,7 +66,7 @@ impl Rows {
             let is_refused = next.is_none() && !std::mem::replace(&mut may_end, true);
             Poll::Ready(if is_refused { Some(Err(invalid(NO_ROWS))) } else { next })
         }));
-        Self { warn: self.warn, ..rows.merge_schema(self.merges_schema) }
+        rows.merge_schema(self.merges_schema)
     }
 
     /// Makes a write, and makes it again if it went by a definition that was out of date.
@@ -85,9 +76,8 @@ impl Rows {
     where
         F: Future<Output = Result<T>>,
     {
-        let Self { missing, merges_schema, warn, .. } = self;
-        let write =
-            move |rows: Self| write(Self { missing, merges_schema, warn: warn.clone(), ..rows });
+        let Self { missing, merges_schema, .. } = self;
+        let write = move |rows: Self| write(Self { missing, merges_schema, ..rows });
         let kept = Arc::new(Mutex::new(Some(Vec::new())));
         let (keeping, mut bytes) = (kept.clone(), 0);
         let mut batches = self.batches.inspect_ok(move |batch| {
@@ -118,13 +108,7 @@ impl Rows {
 
 impl From<Batches> for Rows {
     fn from(batches: Batches) -> Self {
-        Self {
-            batches,
-            may_be_empty: false,
-            missing: Missing::Keep,
-            merges_schema: false,
-            warn: None,
-        }
+        Self { batches, may_be_empty: false, missing: Missing::Keep, merges_schema: false }
     }
 }
 

@@ -187,7 +187,7 @@ impl Stager {
         let grown = start.with(&gathered.columns)?;
         self.premise.lock().extend(gathered.premise(&grown, rows.missing));
         let stager = self.growing(grown);
-        let rows = gathered.rows(stager.shape.clone(), rows.warn).missing(rows.missing);
+        let rows = gathered.rows(stager.shape.clone()).missing(rows.missing);
         Ok((stager, rows))
     }
 

@@ -41,12 +41,8 @@ def column(table, name):
     "first, then, kept",
     [
         (None, 9, None),
-        ([], [4], None),
-        ({}, {"a": 4}, None),
-        ({"a": None}, {"a": 4}, None),
         ({"b": 1, "a": None}, {"b": 2, "a": 4}, {"b": 1, "a": None}),
-        ([{"b": 1, "a": []}], [{"b": 2, "a": [4]}], [{"b": 1, "a": None}]),
-        ({"b": 1, "a": {}}, {"b": 2, "a": {"c": 4}}, {"b": 1, "a": None}),
+        ([{"b": 1, "a": None}], [{"b": 2, "a": [4]}], [{"b": 1, "a": None}]),
     ],
 )
 def test_a_part_gets_its_type_from_its_first_value(table, folder, tmp_path, way, first, then, kept):
@@ -65,29 +61,36 @@ def test_a_part_gets_its_type_from_its_first_value(table, folder, tmp_path, way,
 @pytest.mark.parametrize(
     "value, named",
     [
-        (None, []),
-        ({"b": 1, "a": None}, []),
-        ([], ["v"]),
-        ({"a": None}, ["v"]),
-        ([{"b": 1, "a": []}], ["a"]),
+        ([], "v"),
+        ({}, "v"),
+        ({"a": None}, "v"),
+        ([None], "v"),
+        ([{"b": 1, "a": []}], "a"),
+        ({"b": 1, "a": {}}, "a"),
     ],
 )
-def test_it_warns_of_each_value_that_will_be_read_as_null(
-    lake, table, folder, tmp_path, caplog, way, value, named
+def test_a_value_that_would_be_read_as_null_is_refused(
+    lake, table, folder, tmp_path, way, value, named
 ):
     rows = [{"id": id, "v": value} for id in range(2)]
     if way == "command":
         done = run(folder, "append", "t", saved(tmp_path / "a.jsonl", rows), "--merge-schema")
         said = done.stderr
-    elif way == "transaction":
-        with lake.transaction() as job:
-            job.table(table).upsert(rows, merge_schema=True)
-        said = caplog.text
     else:
-        getattr(table, way)(rows, merge_schema=True)
-        said = caplog.text
-    assert re.findall(r'field "(\w+)" has only lists .* will have null', said) == named
-    assert table.scan().count() == 2
+        with pytest.raises(ll.InvalidInputError) as refusal:
+            if way == "transaction":
+                lake.transaction().table(table).upsert(rows, merge_schema=True)
+            else:
+                getattr(table, way)(rows, merge_schema=True)
+        said = str(refusal.value)
+    assert re.findall(r'field "(\w+)" has only lists or structs with no value', said) == [named]
+    assert table.version() == 0
+
+
+def test_an_empty_list_is_kept_once_its_column_has_a_type(table):
+    table.append([{"id": 1, "v": []}, {"id": 2, "v": [4]}], merge_schema=True)
+    table.append([{"id": 3, "v": []}], merge_schema=True)
+    assert column(table, "v") == [[], [4], []]
 
 
 @pytest.mark.parametrize("written, text", [('""', ""), (" ", " ")])
@@ -114,11 +117,6 @@ def test_the_command_makes_no_text_of_nulls(table, folder, tmp_path, suffix, ver
         done = run(folder, verb, "t", *files, "--merge-schema")
         assert done.returncode == 0, done.stderr
     assert column(table, "kg") == [None, 9, 10]
-
-
-def test_a_list_of_nulls_is_refused_since_its_length_would_be_lost(table):
-    with pytest.raises(ll.InvalidInputError, match='"v" has lists of nothing but nulls'):
-        table.append([{"id": 1, "v": [None]}], merge_schema=True)
 
 
 def test_a_null_field_replaces_a_value_that_came_meanwhile_or_is_refused(lake, table):

@@ -53,3 +53,23 @@ def test_a_name_and_its_values_may_hold_another_separator(lake, load):
 def test_a_first_line_that_would_give_wrong_names_is_refused(lake, load, text, cause):
     assert cause in load("create", text)
     assert lake.tables() == []
+
+
+def test_spaces_in_the_first_line_alone_do_not_count(lake, load):
+    assert not load("create", "id,depot\n1,oslo\n")
+    assert not load("append", "Id, Depot\n2,rome\n")
+    assert "a space follows" in load("append", "Id, Depot\n3, riga\n")
+    assert sorted(lake.table("t").scan().to_arrow()["depot"].to_pylist()) == ["oslo", "rome"]
+
+
+@pytest.mark.parametrize(
+    ("written", "stored"),
+    [
+        ("5501234 4812E07 0E12345", ["5501234", "4812E07", "0E12345"]),
+        ("1 1e+05", [1.0, 1e5]),
+        ("1.5 1e5", [1.5, 1e5]),
+    ],
+)
+def test_an_e_among_digits_is_an_exponent_only_beside_a_fraction(lake, load, written, stored):
+    load("create", "\n".join(["part", *written.split(), ""]))
+    assert lake.table("t").scan().to_arrow()["part"].to_pylist() == stored

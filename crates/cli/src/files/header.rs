@@ -41,11 +41,14 @@ pub fn read(
     let end = block.record(0, separator, usize::MAX, &mut values);
     let given = Vec::from_iter(values.iter().map(|it| it.as_deref().unwrap_or_default()));
     let fits = end.is_ok() && given.iter().all(|name| table.fields().find(name).is_some());
+    let names = Vec::from_iter(given.iter().map(|name| spelt(name, &given, table).to_owned()));
     if dialect.separator.is_none() && !fits {
         check_separator(&block.text, separator)?;
-        check_spaces(&given)?;
+        let are_known = names.iter().all(|name| table.fields().find(name).is_some());
+        if !are_known || end.as_ref().is_ok_and(|at| has_spaces(&block, *at, separator)) {
+            check_spaces(&given)?;
+        }
     }
-    let names = given.iter().map(|name| spelt(name, &given, table).to_owned()).collect();
     block.advance(end?);
     Ok((names, block))
 }
@@ -84,6 +87,13 @@ fn check_separator(text: &str, assumed: u8) -> Result<(), String> {
         )),
         _ => Ok(()),
     }
+}
+
+/// Whether a space follows a separator in the record that starts here.
+fn has_spaces(block: &Block, at: usize, separator: u8) -> bool {
+    let mut values = Vec::new();
+    let _ = block.record(at, separator, usize::MAX, &mut values);
+    values.iter().skip(1).flatten().any(|value| value.starts_with(' '))
 }
 
 fn check_spaces(names: &[&str]) -> Result<(), String> {
