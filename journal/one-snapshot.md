@@ -55,7 +55,7 @@ Before is `e26faa0a`. A second run of it gave the same for whole rows, and 4 for
 - **Erasure.** `searched` holds values of a condition, as an overwrite's range always has, and leaves with its segment.
 - **Spark and Java** never redo a statement, and commit against the version that it read. With `onConflict` set to `yield` they stay ahead by the same code. Java's own `update` and `delete` have no source.
 
-It stays snapshot isolation. If no commit touches what a statement read, it is saved at its first try, and a racing condition that matched no row does not see its new rows.
+It stays snapshot isolation. If no commit touches what a statement read, it is saved at its first try, and a racing condition that matched no row does not see its new rows. [That was later closed](all-that-a-write-has-read.md).
 
 ## Tests
 

@@ -123,6 +123,7 @@ async fn merge(
         inserts: keys,
         sources: Vec::new(),
         views: Vec::new(),
+        is_by_name: false,
     };
     let edits = edits(old, numbers.clone().collect(), tag);
     let statement = Arc::new(Merge { extent, numbers, tag, by_hash: OnceLock::new() });

@@ -129,8 +129,10 @@ struct Check<'a> {
 impl Check<'_> {
     async fn all(&self, first: Version, last: Version) -> Result<()> {
         let Head { state, tail, .. } = self.head;
-        let Some(newest) = state.checkpoints.newest().filter(|_| first <= tail.start().min(last))
-        else {
+        // A write set does not keep conditions.
+        let by_sets =
+            first <= tail.start().min(last) && !self.mine.is_some_and(|it| it.minds_conditions);
+        let Some(newest) = state.checkpoints.newest().filter(|_| by_sets) else {
             return self.replay(first..=last).await;
         };
         let older = first..=last.min(newest.mark.version);

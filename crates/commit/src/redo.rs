@@ -50,6 +50,12 @@ impl Edit {
     /// Has it refused by any change of rows after its basis, so that a pass sees each.
     pub fn depend_on_all(&mut self) {
         self.basis.iter_mut().for_each(|basis| basis.read = Some(Filter::ALL));
+        self.mind_conditions();
+    }
+
+    /// Has it refused by a commit whose conditions might have met its rows, even if that changed none.
+    pub fn mind_conditions(&mut self) {
+        self.change.iter_mut().for_each(|change| Arc::make_mut(change).minds_conditions = true);
     }
 
     /// Kills rows of its own files, each given by how many of their rows come before it.

@@ -310,6 +310,10 @@ pub struct Change {
     /// rows can change what it read.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_row_by_row: bool,
+    /// In a request: it may have to stay ahead of the commits that it has missed. So it is refused by
+    /// one whose conditions might have met its rows, even if that changed none.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub minds_conditions: bool,
     /// In a request: it is refused unless this is true of the table's definition.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub premise: Option<Arc<Premise>>,

@@ -4,6 +4,7 @@ pub mod ahead;
 
 use serde::{Deserialize, Serialize};
 
+use self::ahead::Outline;
 use crate::{
     Attached, Basis, Bounds, Change, Filter, Guard, IdSet, KeyHashes, KeySet, Operation, Table,
     Version,
@@ -59,6 +60,7 @@ pub(crate) fn last_suspect(change: Option<&Change>, basis: &Basis, table: &Table
     match change {
         _ if basis.read.is_some() => table.mark.version,
         Some(change) if new_rows_minded(change).is_some() => table.mark.version,
+        Some(change) if change.minds_conditions => table.mark.version,
         // The state alone tells what a resolve conflicts with.
         Some(change) if is_resolve(change) => 0,
         Some(change) if minds_compaction(change) => table.last_rewrite,
@@ -74,7 +76,10 @@ pub fn check(
     theirs: &Change,
 ) -> Result<Option<Reason>, Unfetched> {
     let changes = if mine.is_some_and(|mine| mine.is_row_by_row) { adds_to } else { touches };
-    if read.is_some_and(|read| changes(theirs, read)) {
+    let escapes = |mine: &Change| {
+        mine.minds_conditions && Outline { added: &mine.add, taken: &mine.taken }.escapes(theirs)
+    };
+    if read.is_some_and(|read| changes(theirs, read)) || mine.is_some_and(escapes) {
         return Ok(Some(Reason::ReadChanged));
     }
     let Some(mine) = mine.filter(|mine| !mine.is_blind()) else { return Ok(None) };

@@ -82,7 +82,10 @@ impl Change {
         if let Some(scope) = self.sharded {
             return Arc::new(Self { resolves: table.resolved_after(scope), ..Self::clone(self) });
         }
-        let has_conditions = self.guard.is_some() || self.is_row_by_row || self.lock.is_some();
+        let has_conditions = self.guard.is_some()
+            || self.is_row_by_row
+            || self.minds_conditions
+            || self.lock.is_some();
         let has_read = has_basis && self.operation == Operation::Append;
         if self.by_key.is_none() && self.premise.is_none() && !has_conditions && !has_read {
             return self.clone();
@@ -92,7 +95,8 @@ impl Change {
         let overrules = self.by_key.is_some() && is_whole && !has_basis;
         let (left_out, guard, copied, lock, is_row_by_row) = Default::default();
         let omitted = self.omitted.clone().filter(|_| !overrules);
-        let rest = Self { premise: None, has_read, omitted, ..Self::clone(self) };
+        let rest =
+            Self { premise: None, minds_conditions: false, has_read, omitted, ..Self::clone(self) };
         Arc::new(Self { left_out, guard, copied, lock, is_row_by_row, overrules, ..rest })
     }
 

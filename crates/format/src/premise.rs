@@ -110,7 +110,11 @@ impl Seen {
         let former = now.former_names.iter().filter(|it| it.until > self.revision);
         let (filled, names_of) = (former.map(|it| it.id).collect(), Some(self.revision));
         let rounded = self.rounded.clone();
-        if !(Premise { filled, names_of, rounded, ..Premise::default() }).holds_in(now) {
+        // A view has no rows, so what was read of it is its definition.
+        let is_other_view = now.view.is_some() && now.revision != self.revision;
+        if is_other_view
+            || !(Premise { filled, names_of, rounded, ..Premise::default() }).holds_in(now)
+        {
             return Err(Refusal::Conflict(table.defined_at, Reason::Definition));
         }
         match self.name.as_deref().zip(table.name.as_deref()) {

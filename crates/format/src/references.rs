@@ -163,6 +163,7 @@ impl Change {
             was_by_key: _,
             lock: _,
             is_row_by_row: _,
+            minds_conditions: _,
             premise: _,
             resets: _,
         } = self;

@@ -6,9 +6,10 @@ use arrow::datatypes::{Schema, SchemaRef};
 use ledgerline_data::{Shape, replace};
 use ledgerline_format::feature::VIEWS;
 use ledgerline_format::upgrade::Required;
-use ledgerline_format::{Action, Change, LogId};
+use ledgerline_format::{Action, Basis, Change, LogId};
 use ledgerline_log::View;
 
+use crate::draft::premise::by_name;
 use crate::{
     Definition, Error, Kind, Lake, Operation, Reason, Result, SqlView, TableId, TableOptions,
     Target, Time, Version,
@@ -127,7 +128,11 @@ impl Lake {
             given(&mut options);
             let next = replace::view(last, schema, query.clone(), &options)?;
             let saved = match &now {
-                Some(now) => self.redefine_view(now, next).await,
+                Some(now) => {
+                    let seen = Some(by_name(now.definition(), name));
+                    let basis = Basis { version: now.version(), read: None, seen };
+                    self.commit_view(now, next, Some(basis)).await
+                }
                 None => self.create_view(name, next).await.map(drop),
             };
             match saved {
@@ -148,9 +153,18 @@ impl Lake {
 
     /// Gives a view its next revision, unless it has had one.
     pub async fn redefine_view(&self, now: &NamedView, next: Definition) -> Result<()> {
+        self.commit_view(now, next, None).await
+    }
+
+    async fn commit_view(
+        &self,
+        now: &NamedView,
+        next: Definition,
+        basis: Option<Basis>,
+    ) -> Result<()> {
         let (operation, definition) = (Operation::Alter, Some(Arc::new(next)));
         let change = Change { operation, definition, ..Change::default() };
-        self.table_by_id(now.id(), now.name()).commit_change(change, None).await.map(drop)
+        self.table_by_id(now.id(), now.name()).commit_change(change, basis).await.map(drop)
     }
 
     /// Renames a view. Those that select from it go on using the old name.

@@ -52,6 +52,8 @@ pub struct Extent {
     pub sources: Vec<Searched>,
     /// The views that it has read.
     pub views: Vec<NamedView>,
+    /// Whether it names its table, and so means no rows that come after that has lost the name.
+    pub is_by_name: bool,
 }
 
 /// Says that a write is all that its transaction does.
@@ -149,7 +151,14 @@ impl Draft {
         let only = predicate.as_ref().filter(|_| !view.definition().key.is_empty());
         let only = only.and_then(|it| it.only_keys(view.shape()));
         let only = only.map(|hashes| Arc::new(Keys::new(hashes, filter.clone())));
-        let extent = Extent { filter, only, inserts: None, sources: Vec::new(), views: Vec::new() };
+        let extent = Extent {
+            filter,
+            only,
+            inserts: None,
+            sources: Vec::new(),
+            views: Vec::new(),
+            is_by_name: false,
+        };
         let statement = Arc::new(ByCondition { extent, predicate, assignments });
         let sets_key = statement.assignments.as_ref().is_some_and(Assignments::sets_key);
         let redo = if sets_key { Err(NotRedone::SetsKey) } else { Ok(statement.clone() as _) };

@@ -83,8 +83,12 @@ impl Lake {
     }
 
     /// The same, for one statement that reads these views, which its caller knows to fit each other.
-    pub async fn transaction_of(&self, views: Vec<TableView>) -> Result<Transaction> {
-        self.transaction_of_one_table().reading(views).await
+    pub async fn transaction_of(
+        &self,
+        views: Vec<TableView>,
+        isolation: Isolation,
+    ) -> Result<Transaction> {
+        Transaction { isolation, ..self.transaction_of_one_table() }.reading(views).await
     }
 
     /// Begins one that may [yield](OnConflict::Yield). A serializable one may not.

@@ -10,6 +10,7 @@ use ledgerline::{Error, Lake, Result, SqlView, TableOptions};
 use ledgerline_data::extension::json_as_text;
 use ledgerline_format::OWN_DIALECT;
 
+use crate::bound::{self, Bound};
 use crate::create::Setting;
 use crate::engine::Engine;
 use crate::relations::lake_name;
@@ -81,6 +82,7 @@ impl NewView {
         let mut query = resolved(&self.name, &self.text, &namespace)?;
         let stars = Stars::find(&mut query, lake, engine).await?;
         stars.hold(&mut query)?;
+        let held = query.clone();
         let (mut query, stars) = (ast::Statement::Query(query), stars.to_property(&self.text));
         let views = Views::expand(&mut query, &BTreeSet::new(), (lake, &Scope::Latest)).await?;
         if self.may_replace && views.found.contains_key(&self.name) {
@@ -90,14 +92,15 @@ impl NewView {
         let plan = engine.plan(query).await?;
         with_room(|| stars::refuse_spread_structs(&plan))?;
         let schema = json_as_text(engine.answer(plan)?.schema());
-        let bare =
-            bare::find(resolved(&self.name, &self.text, &namespace)?, &views, engine).await?;
-        let bare = (!bare.is_empty()).then(|| note(&self.text, serde_json::json!(bare)));
+        let named = Bound::new(&self.text, held, &views, engine).await?.columns();
+        let named = (!named.is_empty()).then(|| note(&self.text, serde_json::json!(named)));
         let texts = [(OWN_DIALECT.to_owned(), self.text)].into_iter().chain(self.others).collect();
         let query = SqlView { texts, catalog: None, namespace };
         let given = |options: &mut TableOptions| {
             self.settings.iter().for_each(|it| it.apply(options));
-            for (property, meant) in [(stars::PROPERTY, &stars), (bare::PROPERTY, &bare)] {
+            for (property, meant) in
+                [(stars::PROPERTY, &stars), (bound::PROPERTY, &named), (bare::PROPERTY, &None)]
+            {
                 options.properties.remove(property);
                 options.properties.extend(meant.clone().map(|it| (property.to_owned(), it)));
             }

@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::AsArray;
-use arrow::datatypes::{DataType, TimeUnit, TimestampMicrosecondType};
+use arrow::datatypes::{DataType, SchemaRef, TimeUnit, TimestampMicrosecondType};
 use datafusion::catalog::{MemoryCatalogProviderList, TableProvider};
 use datafusion::common::{DFSchema, TableReference};
 use datafusion::execution::context::ExecutionProps;
@@ -80,6 +80,11 @@ impl Engine {
 
     pub fn add_shared(&self, name: &str, table: Arc<dyn TableProvider>) -> Result<()> {
         self.context.register_table(TableReference::bare(name), table).map(drop).map_err(failed)
+    }
+
+    /// The columns of a table that it has been given.
+    pub async fn schema_of(&self, name: &str) -> Option<SchemaRef> {
+        Some(self.context.table_provider(TableReference::bare(name)).await.ok()?.schema())
     }
 
     /// A plan that may be built upon. Its types are not final until [`Self::answer`] settles it.

@@ -11,6 +11,7 @@ mod ambiguity;
 mod answer;
 mod apart;
 mod bare;
+mod bound;
 mod change;
 mod claims;
 mod correlated;

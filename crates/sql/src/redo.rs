@@ -106,12 +106,12 @@ pub fn extent_of(
     if inserts {
         // A row that it does not match may still have a key that it would insert.
         let inserts = source.map(|it| it.keys.clone());
-        return Extent { filter: by_key, only: joined, inserts, sources, views };
+        return Extent { filter: by_key, only: joined, inserts, sources, views, is_by_name: true };
     }
     let filter = Filter::And(vec![filter_of(plan, shape), by_key]);
     let only =
         joined.or_else(|| Some(Arc::new(Keys::new(only_keys(plan, shape)?, filter.clone()))));
-    Extent { filter, only, inserts: None, sources, views }
+    Extent { filter, only, inserts: None, sources, views, is_by_name: true }
 }
 
 impl Statement for Rerun {

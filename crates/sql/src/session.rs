@@ -12,8 +12,8 @@ use datafusion::sql::sqlparser::ast;
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use ledgerline::{
-    Batches, Commit, Error, Lake, Reason, Result, RowCount, Rows, Run, Snapshot, Transaction,
-    TransactionTable,
+    Batches, Commit, Error, Lake, NotRedone, Reason, Result, RowCount, Rows, Run, Snapshot,
+    Transaction, TransactionTable,
 };
 
 use crate::apart::Sources;
@@ -107,7 +107,7 @@ impl Session {
 
     async fn run_in_place(&mut self, statement: Statement) -> Result<Answer> {
         let Statement { kind, wanted, terms, source } = statement;
-        let (wanted, before) = (wanted.within(&self.scope), self.begun);
+        let (mut wanted, before) = (wanted.within(&self.scope), self.begun);
         self.spoil();
         kind.check_place(matches!(self.scope, Scope::Transaction(_)))?;
         match (kind, before) {
@@ -126,7 +126,7 @@ impl Session {
                 let target = kind.target().cloned();
                 let first = match wanted.names_a_kept_view(&self.scope) {
                     true => Err(Error::NotFound("the transaction has read this as a view".into())),
-                    false => self.execute(kind, &wanted, &terms).await,
+                    false => self.execute(kind, &mut wanted, &terms).await,
                 };
                 let answer = match (first, source) {
                     (Err(missing @ Error::NotFound(_)), Some(source)) if !wanted.has_started() => {
@@ -163,8 +163,8 @@ impl Session {
             }
             source.qualified.extend(views.within.iter().cloned());
             let (kind, wanted) = source.prepare()?;
-            let wanted = wanted.within(scope).through(views.clone());
-            match self.execute(kind, &wanted, terms).await {
+            let mut wanted = wanted.within(scope).through(views.clone());
+            match self.execute(kind, &mut wanted, terms).await {
                 // It has read no row yet, so it may take another snapshot.
                 Err(error @ (Error::Conflict { .. } | Error::NotFound(_)))
                     if !views.have_held() && views.first_outdated(lake).await?.is_some() =>
@@ -209,8 +209,12 @@ impl Session {
         }
     }
 
-    async fn execute(&self, kind: Kind, wanted: &Wanted, terms: &Terms) -> Result<Answer> {
+    async fn execute(&self, kind: Kind, wanted: &mut Wanted, terms: &Terms) -> Result<Answer> {
         let (lake, engine) = (&self.lake, Engine::new(self.lake.memory_limit())?);
+        if let (Kind::Insert(insert), Scope::Latest) = (&kind, &self.scope) {
+            Box::pin(wanted.mind_target(insert, lake)).await?;
+        }
+        let wanted = &*wanted;
         match (kind, &self.scope) {
             (Kind::Query(query), Scope::Latest)
                 if wanted.is_all_current() && lake.cache().is_some() =>
@@ -276,7 +280,7 @@ async fn insert_alone(
         Reason::SameKey | Reason::Replaced => insert.how == InsertOp::Append,
         _ => reason == Reason::Definition,
     };
-    for _ in 1..INSERT_TRIES {
+    for tries in 1..INSERT_TRIES {
         match Box::pin(write_alone(
             Kind::Insert(insert.clone()),
             wanted,
@@ -287,14 +291,14 @@ async fn insert_alone(
         ))
         .await
         {
-            Err(Error::Conflict { reason, version, not_redone: None, .. })
-                if may_pass(reason) && wanted.has_started() =>
+            Err(Error::Conflict { reason, not_redone: None, .. })
+                if wanted.has_started()
+                    && (may_pass(reason) || tries == 1 && wanted.upserts_from_tables()) =>
             {
-                // The winner may have deleted one of its keys from its source too.
-                if reason.is_over_rows() {
-                    wanted.require_same_sources(lake, &insert.table, version).await?;
-                }
                 engine = Engine::new(lake.memory_limit())?
+            }
+            Err(conflict @ Error::Conflict { reason: Reason::ReadChanged, .. }) if tries > 1 => {
+                return Err(conflict.not_redone(NotRedone::SourceChanged));
             }
             result => return result,
         }
@@ -350,14 +354,14 @@ async fn stage(
 ) -> Result<(u64, Option<RowCount>)> {
     let not_ours = || invalid("this transaction is ended by whoever began it, not by SQL");
     let name = write.target().ok_or_else(not_ours)?.clone();
-    let mut counted = None;
+    let (mut counted, guard) = (None, wanted.guard());
     let made = async {
         let sources = Box::pin(Sources::of(&write, wanted, within, engine)).await?.watched();
         wanted
             .load_with(within.lake(), &Scope::Transaction(within.clone()), &sources.views, engine)
             .await?;
         wanted.note_start(&sources.searched);
-        let table = terms.target(within, &name).await?;
+        let table = guard(terms.target(within, &name).await?)?;
         match write {
             Kind::Insert(rows) => insert(rows, &sources, &table, engine).await,
             Kind::Change(change) => {

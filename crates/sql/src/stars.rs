@@ -13,13 +13,13 @@ use datafusion::sql::sqlparser::ast::{
     Expr, Query, Select, SelectItem, SetExpr, TableAlias, TableFactor, TableVersion,
     TableWithJoins, VisitorMut,
 };
-use ledgerline::{Error, Lake, NamedView, Result};
+use ledgerline::{Error, Lake, NamedView, Result, Target, Version};
 use ledgerline_expr::walk;
 
 use crate::engine::{Engine, template};
 use crate::information::Subject;
 use crate::relations::lake_name;
-use crate::tables::{Scope, alias_of, at_time, quoted};
+use crate::tables::{Scope, alias_of, at_time, at_version, quoted};
 use crate::views::{look_up, note, noted};
 use crate::{failed, invalid};
 
@@ -29,16 +29,27 @@ pub const PROPERTY: &str = "sql.starred-columns";
 #[derive(Default)]
 pub struct Stars(BTreeMap<String, Vec<String>>);
 
-/// A table or a view. A time, such as `now()`, may come to mean another version, unlike a number.
+/// A table or a view. A time such as `now()` may come to mean another version, and a name another table.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Source {
     name: String,
-    time: Option<Expr>,
+    at: At,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum At {
+    Latest,
+    Version(Version),
+    Time(Box<Expr>),
 }
 
 impl Source {
     fn key(&self) -> String {
-        self.time.as_ref().map_or_else(|| self.name.clone(), |time| at_time(&self.name, time))
+        match &self.at {
+            At::Latest => self.name.clone(),
+            At::Version(version) => at_version(&self.name, *version),
+            At::Time(time) => at_time(&self.name, time),
+        }
     }
 }
 
@@ -51,13 +62,15 @@ impl Stars {
             Ok(())
         })?;
         for source in sources {
-            let Source { name, time } = &source;
-            let definition = if let Some(time) = time {
-                let time = Some(engine.time(time.clone()).await?);
+            let Source { name, at } = &source;
+            let definition = if let At::Time(time) = at {
+                let time = Some(engine.time(*time.clone()).await?);
                 let then = lake.snapshot(Some(std::slice::from_ref(name)), time).await?;
                 then.table(name)?.shape().definition().clone()
             } else if let Some(view) = look_up(lake, &Scope::Latest, name).await? {
                 view.definition().clone()
+            } else if let At::Version(version) = at {
+                lake.table(name).await?.view(Target::Version(*version)).await?.definition().clone()
             } else {
                 lake.table(name).await?.definition().await?
             };
@@ -145,16 +158,21 @@ impl<F: FnMut(Source, &mut TableFactor) -> Result<()>> Starred<F> {
                 TableFactor::Table { name, args: None, version, alias, .. }
                     if is_over_all(alias) && matches!(Subject::named(name), Ok(None)) =>
                 {
-                    let time = match version {
-                        None => None,
+                    let at = match version {
+                        None => At::Latest,
                         Some(
                             TableVersion::TimestampAsOf(time)
                             | TableVersion::ForSystemTimeAsOf(time),
-                        ) => Some(time.clone()),
+                        ) => At::Time(time.clone().into()),
+                        Some(TableVersion::VersionAsOf(number))
+                            if let Ok(version) = number.to_string().parse() =>
+                        {
+                            At::Version(version)
+                        }
                         Some(_) => continue,
                     };
                     let name = Some(lake_name(name)?).filter(|it| !it.contains('@'));
-                    name.map(|name| self.0(Source { name, time }, factor)).transpose()?;
+                    name.map(|name| self.0(Source { name, at }, factor)).transpose()?;
                 }
                 _ => {}
             }

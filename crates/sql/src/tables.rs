@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::{Arc, OnceLock};
 
+use datafusion::logical_expr::dml::InsertOp;
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::{
@@ -13,20 +14,21 @@ use datafusion::sql::sqlparser::ast::{
 };
 use futures::future::OptionFuture;
 use ledgerline::{
-    Error, Isolation, Lake, NamedView, NotRedone, Reason, Result, Searched, Snapshot, TableView,
-    Target, Transaction, Version,
+    Error, Isolation, Lake, NamedView, NotRedone, Reason, Result, Searched, Snapshot, TableId,
+    TableView, Target, Transaction, TransactionTable, Version,
 };
 use ledgerline_expr::walk;
 
 use crate::apart::Sources;
 use crate::engine::Engine;
 use crate::information::{Information, Subject};
+use crate::insert::Insert;
 use crate::provider::Provider;
 use crate::relations::lake_name;
 use crate::statement::Kind;
 use crate::statement::plain_name;
 use crate::views::Views;
-use crate::{Frame, failed, invalid, unsupported};
+use crate::{Frame, failed, invalid, primary_key, unsupported};
 
 /// Where a statement finds the tables for which it names no version.
 #[derive(Clone, Debug, Default)]
@@ -53,6 +55,8 @@ pub struct Wanted {
     past: OnceLock<Vec<(String, TableView)>>,
     /// What a write's first start has searched in each of the `current` tables.
     first_start: OnceLock<Vec<Searched>>,
+    /// For an upsert from other tables: its own, as it was just before they were read.
+    before: Option<(TableId, Version)>,
 }
 
 impl Wanted {
@@ -132,6 +136,41 @@ impl Wanted {
         self.current.iter().any(|name| Some(name) != target)
     }
 
+    /// Has an insert that goes by keys mind what its table gets once its sources have been read.
+    pub async fn mind_target(
+        &mut self,
+        Insert { table, how, .. }: &Insert,
+        lake: &Lake,
+    ) -> Result<()> {
+        if self.current.is_empty() || self.current.contains(table) {
+            return Ok(());
+        }
+        let own = lake.transaction_of_one_table().table(table).await?;
+        if *how == InsertOp::Replace {
+            self.before = Some((own.table().id(), own.table().version().await?));
+        } else if primary_key::has_key(&own).await? {
+            self.current.insert(table.clone());
+        }
+        Ok(())
+    }
+
+    /// Whether it is an upsert from other tables.
+    pub fn upserts_from_tables(&self) -> bool {
+        self.before.is_some()
+    }
+
+    /// Has the first start of such an upsert refused if its keys have changed. Call it before that starts.
+    pub fn guard(&self) -> impl FnOnce(TransactionTable) -> Result<TransactionTable> + use<> {
+        let before = self.before.filter(|_| !self.has_started());
+        move |own| match before {
+            Some((id, version)) if id == own.table().id() => Ok(own.since(version)),
+            Some((_, version)) => {
+                Err(Error::conflict(own.table().name(), version, Reason::Definition))
+            }
+            None => Ok(own),
+        }
+    }
+
     /// Whether it reads `information_schema`.
     pub fn has_information(&self) -> bool {
         !self.information.is_empty()
@@ -161,7 +200,14 @@ impl Wanted {
     /// The transaction for one start of a write that stands alone.
     pub async fn transaction(&self, lake: &Lake, target: Option<&String>) -> Result<Transaction> {
         if let Some(first) = self.first_start.get() {
-            return lake.transaction_of(self.views_again(lake, first, target).await?).await;
+            let views = self.views_again(lake, first, target).await?;
+            if self.before.is_none() {
+                return lake.transaction_of(views, Isolation::default()).await;
+            }
+            // Its keys have changed, so its commit must find that its sources have not.
+            let within = lake.transaction_of(views, Isolation::Serializable).await?;
+            self.sql_views().iter().for_each(|view| _ = within.keep_view(view));
+            return Ok(within);
         } else if self.together().is_none() {
             return Ok(lake.transaction_of_one_table());
         }
@@ -176,29 +222,30 @@ impl Wanted {
         first: &[Searched],
         target: Option<&String>,
     ) -> Result<Vec<TableView>> {
-        let is_own = |it: &&Searched| target.is_some_and(|name| name == it.table().name());
-        let mut views =
-            Vec::from_iter(first.iter().filter(|it| !is_own(it)).map(|it| it.view().clone()));
-        if let Some(own) = first.iter().find(is_own) {
+        let (own, sources): (Vec<_>, Vec<_>) = first
+            .iter()
+            .cloned()
+            .partition(|it| target.is_some_and(|name| name == it.table().name()));
+        let mut views = Vec::from_iter(sources.iter().map(|it| it.view().clone()));
+        for own in own {
             let latest = views.push_mut(own.table().view(Target::Latest).await?);
-            self.require_same_sources(lake, own.table().name(), latest.version()).await?;
+            let unknown =
+                Error::conflict(own.table().name(), latest.version(), Reason::ReadChanged);
+            let (name, sql_views) = (own.table().name(), self.sql_views());
+            let (outdated, holder) =
+                futures::join!(lake.first_outdated(&sources, &sql_views), lake.table(name));
+            match holder {
+                Ok(holder) if holder.id() == own.table().id() => {}
+                Ok(_) | Err(Error::NotFound(_)) => {
+                    return Err(Error::conflict(name, latest.version(), Reason::Definition));
+                }
+                Err(error) => return Err(error),
+            }
+            if let Some(conflict) = outdated?.or(self.has_information().then_some(unknown)) {
+                return Err(conflict.not_redone(NotRedone::SourceChanged));
+            }
         }
         Ok(views)
-    }
-
-    /// Fails unless the sources of its first start still go with this version of its target.
-    pub async fn require_same_sources(
-        &self,
-        lake: &Lake,
-        target: &str,
-        version: Version,
-    ) -> Result<()> {
-        let first = self.first_start.get().into_iter().flatten();
-        let sources = Vec::from_iter(first.filter(|it| it.table().name() != target).cloned());
-        let unknown =
-            self.has_information().then(|| Error::conflict(target, version, Reason::ReadChanged));
-        let outdated = lake.first_outdated(&sources, &self.sql_views()).await?.or(unknown);
-        outdated.map_or(Ok(()), |conflict| Err(conflict.not_redone(NotRedone::SourceChanged)))
     }
 
     /// Gives `engine` its tables, for a `CREATE TABLE` that may replace `target`. Gives what is
@@ -381,13 +428,8 @@ impl Scope {
     async fn table(&self, lake: &Lake, name: &str) -> Result<ledgerline::Table> {
         match self {
             Self::Transaction(transaction) => Ok(transaction.table(name).await?.table().clone()),
-            Self::Snapshot(snapshot)
-                if snapshot.tables().contains_key(name)
-                    || snapshot.sql_views().contains_key(name) =>
-            {
-                Ok(snapshot.table(name)?.table().clone())
-            }
-            _ => lake.table(name).await,
+            Self::Snapshot(snapshot) => Ok(snapshot.table(name)?.table().clone()),
+            Self::Latest => lake.table(name).await,
         }
     }
 
@@ -407,7 +449,7 @@ impl Scope {
     }
 }
 
-fn at_version(table: &str, version: Version) -> String {
+pub fn at_version(table: &str, version: Version) -> String {
     format!("{table}@version {version}")
 }
 

@@ -13,6 +13,7 @@ use ledgerline_format::OWN_DIALECT;
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::bound::{self, Bound};
 use crate::engine::Engine;
 use crate::relations::{each_table, lake_name, resolve, set_apart};
 use crate::stack::MOST_CONNECTIVES;
@@ -98,13 +99,17 @@ impl Views {
             let unfit =
                 |error| invalid(format!("the view {name:?} no longer fits what it reads: {error}"));
             engine.plan(alone).await.map_err(unfit)?;
-            self.check_bare_names(view, engine).await.map_err(unfit)?;
+            self.check_names(view, engine).await.map_err(unfit)?;
         }
         Ok(())
     }
 
-    async fn check_bare_names(&self, view: &NamedView, engine: &Engine) -> Result<()> {
+    async fn check_names(&self, view: &NamedView, engine: &Engine) -> Result<()> {
         let text = view.query().text(view.name(), OWN_DIALECT)?;
+        if let Some(Ok(saved)) = noted(view, bound::PROPERTY, text).map(serde_json::from_value) {
+            let now = Bound::new(text, held_text(view)?, self, engine).await?;
+            return now.check(&saved, engine).await;
+        }
         let saved = noted(view, bare::PROPERTY, text).map(serde_json::from_value::<bare::Columns>);
         let Some(Ok(saved)) = saved else { return Ok(()) };
         let now = bare::find(resolved(view.name(), text, &view.query().namespace)?, self, engine);
@@ -226,12 +231,17 @@ impl Finder<'_> {
     }
 }
 
-/// A view gives the columns that it was saved with.
-fn query_of(view: &NamedView) -> Result<Box<Query>> {
+/// A view's text, with each `*` held to its columns.
+fn held_text(view: &NamedView) -> Result<Box<Query>> {
     let (name, query) = (view.name(), view.query());
     let text = query.text(name, OWN_DIALECT)?;
-    let mut subquery = resolved(name, text, &query.namespace)?;
-    Stars::of(view, text).hold(&mut subquery)?;
+    let mut held = resolved(name, text, &query.namespace)?;
+    Stars::of(view, text).hold(&mut held).map(|()| held)
+}
+
+/// A view gives the columns that it was saved with.
+fn query_of(view: &NamedView) -> Result<Box<Query>> {
+    let (name, subquery) = (view.name(), held_text(view)?);
     let (columns, alias) = (view.definition().fields.iter(), Some(alias_of(name)));
     let from = TableFactor::Derived { lateral: false, subquery, alias, sample: None };
     stars::select(columns.map(|it| &it.name), name, from)

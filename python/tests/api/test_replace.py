@@ -211,3 +211,12 @@ def test_a_repair_goes_on_from_either_side_of_it(
     table.upsert({"depot": ["oslo"], "id": [7]})
     assert (ids(table.scan()), listed(table.scan(version=before))) == ([2, 7], old)
     mended.verify()
+
+
+def test_an_open_handles_transactions_learn_of_a_new_key(lake: ll.Lake, folder: Path) -> None:
+    table = lake.create_table("t", SCHEMA)
+    table.append(rows(1))
+    ll.open(folder).create_table("t", SCHEMA, key=["id"], replace=True)
+    with lake.transaction() as transaction:
+        transaction.table(table).upsert(rows(2))
+    assert ids(table.scan()) == [2]

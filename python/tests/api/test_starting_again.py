@@ -667,3 +667,44 @@ def test_a_partial_upsert_is_laid_over_a_merge_that_comes_first(uri, overtaken, 
     found = table.scan(where="id < 9").to_arrow().sort_by("id").to_pylist()
     assert found == [{"id": 1} | merged | given, {"id": 2} | merged | {"w": 8}]
     lake.verify()
+
+
+@pytest.mark.parametrize("also", ["", "ALTER TABLE live ADD COLUMN note TEXT"])
+def test_a_statement_is_not_redone_on_a_table_that_has_lost_its_name(shop, overtaken, also):
+    rival = f"ALTER TABLE lines RENAME TO live; INSERT INTO live VALUES (7, 0); {also}"
+    with pytest.raises(ll.ConflictError):
+        overtaken("DELETE FROM lines WHERE id > 1", lambda: shop.sql(rival))
+    assert ids(shop.table("live").scan()) == [1, 7, 9]
+
+
+def test_a_replace_is_refused_once_its_table_has_lost_its_name(shop, overtaken):
+    with pytest.raises(ll.ConflictError):
+        overtaken(
+            "CREATE OR REPLACE TABLE lines AS SELECT 5 AS id",
+            lambda: shop.rename_table("lines", "archive"),
+        )
+    assert ids(shop.table("archive").scan()) == [1, 9]
+
+
+def test_a_view_that_has_lost_its_name_is_not_replaced_by_that_name(shop, overtaken):
+    shop.sql("CREATE VIEW v AS SELECT 1 AS id")
+    overtaken("CREATE OR REPLACE VIEW v AS SELECT 2 AS id", lambda: shop.rename_view("v", "old"))
+    assert [ids(shop.sql(f"SELECT id FROM {name}")) for name in ("old", "v")] == [[1], [2]]
+
+
+@pytest.mark.parametrize("source", ["orders", "v"])
+def test_an_upsert_from_a_quiet_table_lands_though_its_keys_keep_changing(shop, uri, proxy, source):
+    shop.sql("CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE VIEW v AS SELECT id FROM orders")
+    folder, turn = shop.table("t").upsert({"id": [1], "n": [0]}).id.split("-")[0], threading.Lock()
+    rivals = [1, 2, 3]
+
+    def overtake(method, path, forward):
+        with turn:
+            if method == "PUT" and f"{folder}/log/" in path and rivals:
+                shop.table("t").upsert({"id": [1], "n": [rivals.pop()]})
+        return forward()
+
+    slow = ll.open(uri, proxy(overtake), via="direct", hedge=False)
+    slow.sql(f"INSERT OR REPLACE INTO t SELECT id, 9 FROM {source}")
+    assert not rivals
+    assert shop.table("t").scan().to_arrow().to_pylist() == [{"id": 1, "n": 9}]

@@ -404,3 +404,22 @@ def test_it_follows_a_write_from_before_one_that_it_has_read(lake, tables, write
         for table in (read, unread, *[source] * writes_source):
             job.table(table).upsert(rows(1, depot="job"))
     assert (depots(read), depots(unread)) == ([(1, "rome")], [(1, "job")])
+
+
+@pytest.mark.parametrize(("where", "is_saved"), [("id >= 100", True), ("kg = 7", False)])
+def test_a_row_that_an_upsert_is_laid_over_keeps_its_key(lake, tables, where, is_saved):
+    read, unread = tables
+    unread.append(rows(100))
+    job = lake.transaction(on_conflict="yield")
+    mine = [job.table(read), job.table(unread)]
+    mine[0].update({"kg": "kg + 1"}, "id = 1")
+    mine[1].upsert({"id": [1], "depot": ["job"]})
+    read.upsert(rows(1, depot="rome"))
+    unread.upsert({"id": [1], "kg": [7.0]})
+    unread.delete(where)
+    if is_saved:
+        job.commit()
+        assert unread.scan().to_arrow().to_pylist() == [{"id": 1, "depot": "job", "kg": 7.0}]
+    else:
+        with pytest.raises(ll.ConflictError):
+            job.commit()

@@ -138,6 +138,14 @@ class CornerQuery(Query):
         return Grammar(chance, cls.columns).grow("corner_query")
 
 
+class AlikeQuery(Query):
+    """lake.sql({sql!r})"""
+
+    @classmethod
+    def case(cls, chance):
+        return Grammar(chance, cls.columns).grow("alike_query")
+
+
 class FirstRows(Query):
     """lake.sql({sql!r})"""
 

@@ -39,6 +39,7 @@ def check(way, seed, count, lake, url=None):
         (ways.Delete, 80),
         (ways.Update, 80),
         (ways.CornerQuery, 300),
+        (ways.AlikeQuery, 150),
         (ways.FirstRows, 200),
         (ways.CornerChange, 60),
         (ways.CornerDelete, 100),

@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import threading
 
 import ledgerline as ll
 import pytest
@@ -87,3 +88,23 @@ def test_an_id_to_resolve_is_given_only_if_it_speaks_for_the_whole_script(
         lake = ll.open(uri, storage_options=options, timeout=4, via="direct")
         with pytest.raises(error):
             lake.sql(f"{INSERT}; {rest}")
+
+
+@pytest.mark.parametrize("second", ["b", "view_of_b"])
+def test_a_transaction_may_copy_two_busy_tables_in_turn(uri, proxy, second):
+    lake = ll.open(uri)
+    lake.sql("""CREATE TABLE a AS SELECT 1 AS id; CREATE TABLE b AS SELECT 10 AS id;
+        CREATE TABLE copies (id BIGINT); CREATE VIEW view_of_b AS SELECT id FROM b""")
+    folder, turn = lake.table("b").append({"id": [20]}).id.split("-")[0], threading.Lock()
+    due = ["INSERT INTO a VALUES (2); INSERT INTO b VALUES (30)"]
+
+    def append_to_both(method, path, forward):
+        with turn:
+            if folder in path and due:
+                lake.sql(due.pop())
+        return forward()
+
+    copies = f"INSERT INTO copies SELECT * FROM a; INSERT INTO copies SELECT * FROM {second}"
+    ll.open(uri, proxy(append_to_both)).sql(f"BEGIN; {copies}; COMMIT")
+    assert not due
+    assert ids(lake.table("copies").scan()) == [1, 2, 10, 20, 30]

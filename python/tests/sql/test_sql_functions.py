@@ -539,3 +539,12 @@ def test_a_cast_is_compared_by_the_value_that_it_gives(lake, condition, ids):
     )
     lake.sql(f"DELETE FROM casts WHERE {condition}")
     assert found(lake.table("casts").scan(["id"])) == sorted({1, 2, 3, 4} - {*ids})
+
+
+@pytest.mark.parametrize("pad", ["lpad", "rpad"])
+def test_padding_to_a_constant_below_zero_gives_an_empty_text(pad):
+    lake = ll.open("memory://")
+    lake.sql("CREATE TABLE t AS SELECT 'rope' AS a, '.' AS b")
+    assert lake.sql(f"SELECT {pad}(a, -1, b) AS v FROM t").to_arrow()["v"].to_pylist() == [""]
+    lake.table("t").update({"a": f"{pad}(a, -1, b)"})
+    assert lake.table("t").scan().to_arrow()["a"].to_pylist() == [""]

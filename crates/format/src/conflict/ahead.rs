@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::conflict::{self, Reason};
 use crate::{
-    Bounds, Change, Commit, DataFile, Effects, Filter, IdSet, KeySet, LeftOut, Operation, RowId,
+    Bounds, Change, ColumnId, Commit, DataFile, Effects, Filter, IdSet, KeySet, LeftOut, Operation,
+    RowId,
 };
 
 /// Which fields each key of a change by key was not given, and so kept.
@@ -45,6 +46,8 @@ pub struct Ahead {
     unique: BTreeSet<u128>,
     /// Whether it lays partial upserts over its rows.
     amends: bool,
+    /// The columns of the table's key, which no such upsert changes.
+    key: Vec<ColumnId>,
     /// Its keys that have been appended since, so that a partial upsert had other rows to go by.
     doubled: BTreeSet<u128>,
 }
@@ -119,6 +122,16 @@ impl Ahead {
         Self { claims: effects.claims().collect(), unique, amends, ..Self::default() }
     }
 
+    /// The same, for a table whose key has these columns.
+    pub fn keyed_by(self, key: &[ColumnId]) -> Self {
+        Self { key: key.to_vec(), ..self }
+    }
+
+    /// What still holds of a file's rows once upserts are laid over them.
+    fn bounds_of_keys(&self, file: &DataFile) -> Bounds {
+        Bounds(file.bounds.0.iter().filter(|it| self.key.contains(&it.column)).cloned().collect())
+    }
+
     /// Whether a pass must read the keys of appended rows.
     pub fn minds_appends(&self) -> bool {
         self.amends || !self.unique.is_empty()
@@ -157,8 +170,8 @@ impl Ahead {
             let (change, ids) = (&*commit.change, commit.first_row..commit.next_row());
             let refuse = |reason| Err((commit, reason));
             if !change.overrules {
-                let is_unbounded =
-                    !due.is_empty() && change.conditions().may_match(&Bounds::default());
+                let is_met = |file| change.conditions().may_match(&self.bounds_of_keys(file));
+                let is_unbounded = !due.is_empty() && own.added.iter().any(is_met);
                 if let Some(reason) = self.conflict(effects, change) {
                     return refuse(reason);
                 } else if is_unbounded || own.escapes(change) {

@@ -86,6 +86,15 @@ impl Draft {
     }
 }
 
+/// Has a write refused once its table has lost this name. A rename makes no version.
+pub(crate) fn by_name(seen: &Definition, name: &str) -> Box<Seen> {
+    Box::new(Seen {
+        revision: seen.revision,
+        name: Some(name.to_owned()),
+        rounded: BTreeSet::new(),
+    })
+}
+
 /// Fails if a table that was only read has become serializable since. No committer hears of such a read.
 pub(super) async fn check_only_read(drafts: &[Draft]) -> Result<()> {
     let only_read = drafts.iter().filter(|it| !it.has_written() && it.has_unchecked_reads());

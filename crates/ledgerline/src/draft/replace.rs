@@ -11,7 +11,7 @@ use ledgerline_format::{Basis, Change};
 use ledgerline_manifest::attach_ids;
 
 use super::Draft;
-use super::premise::check_only_read;
+use super::premise::{by_name, check_only_read};
 use crate::{
     Bounds, Commit, Definition, Error, Filter, Operation, Reason, Result, Table, TableId,
     TableView, Target, Version,
@@ -76,7 +76,8 @@ impl Replacing {
             note: table.lake.note().or_else(|| self.rows.note.clone()),
             ..self.rows.clone()
         };
-        let basis = Some(Basis { version: self.now.version(), read: None, seen: None });
+        let seen = Some(by_name(self.now.definition(), table.name()));
+        let basis = Some(Basis { version: self.now.version(), read: None, seen });
         Ok(Edit {
             table: table.id,
             name: table.name().to_owned(),

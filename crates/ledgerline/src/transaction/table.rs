@@ -157,22 +157,26 @@ impl TransactionTable {
         self.member().await?.add(made, &self.terms, None).await
     }
 
+    async fn write_by_key(&self, how: Blind, rows: Rows) -> Result<()> {
+        self.write(self.table.minding_the_key(Box::pin(self.write_blind(how, rows)))).await
+    }
+
     /// Writes rows in place of those with the same keys.
     ///
     /// It conflicts with other changes of those keys only if the transaction reads this table.
     pub async fn upsert(&self, rows: impl Into<Rows>) -> Result<()> {
-        self.write(self.write_blind(Blind::Upsert, rows.into())).await
+        self.write_by_key(Blind::Upsert, rows.into()).await
     }
 
     /// Deletes the rows with these keys.
     pub async fn delete_keys(&self, keys: impl Into<Rows>) -> Result<()> {
-        self.write(self.write_blind(Blind::Delete, keys.into())).await
+        self.write_by_key(Blind::Delete, keys.into()).await
     }
 
     /// Upserts rows, and deletes the keys of those in which the column `deleted` is true.
     pub async fn apply(&self, rows: impl Into<Rows>, deleted: Option<&str>) -> Result<()> {
         let how = Blind::Apply { deleted: deleted.map(str::to_owned) };
-        self.write(self.write_blind(how, rows.into())).await
+        self.write_by_key(how, rows.into()).await
     }
 
     /// Deletes the rows for which a condition is true.

@@ -16,6 +16,7 @@ use ledgerline_format::conflict::ahead::Ahead;
 use ledgerline_format::{Attached, Bounds, Cause, Filter, KeySet, Missed, Reach};
 
 use super::{Revised, Trail};
+use crate::draft::premise::by_name;
 use crate::draft::rows::{Editor, duplicate_key};
 use crate::draft::{CHUNK_BYTES, Draft};
 use crate::{
@@ -106,7 +107,14 @@ impl Redoing {
             Some(revised) => revised,
             None => {
                 let (emptied, trail) = (self.made.emptied(), self.trail.take());
-                let made = std::mem::replace(&mut self.made, emptied);
+                let mut made = std::mem::replace(&mut self.made, emptied);
+                if let Some(base) =
+                    made.base.as_ref().filter(|_| self.statement.extent().is_by_name)
+                {
+                    made.conditions
+                        .seen
+                        .get_or_insert(by_name(&base.definition, made.table.name()));
+                }
                 let trail = trail.ok_or_else(never_begun)?;
                 self.revised.insert(Revised::begin(made, trail).await?)
             }
@@ -121,11 +129,11 @@ impl Redoing {
         let extent = self.statement.extent();
         let Some(revised) = &self.revised else {
             let mut edit = self.made.edit()?;
-            edit.depend_on(reach_of(extent, &self.made.peek().await?));
+            depend_on(&mut edit, extent, &self.made.peek().await?);
             return Ok(edit);
         };
         let depend = |edit: &mut Edit| {
-            edit.depend_on(reach_of(extent, &revised.base));
+            depend_on(edit, extent, &revised.base);
             if self.ahead.is_some() {
                 edit.depend_on_all();
             }
@@ -153,6 +161,14 @@ impl Redoing {
 
 fn never_begun() -> Error {
     invalid("the statement has not been run")
+}
+
+/// If its sources have changed, a condition that it missed must be judged as one that came after it.
+fn depend_on(edit: &mut Edit, extent: &Extent, base: &TableView) {
+    edit.depend_on(reach_of(extent, base));
+    if !extent.sources.is_empty() || !extent.views.is_empty() {
+        edit.mind_conditions();
+    }
 }
 
 fn reach_of<'a>(extent: &'a Extent, base: &'a TableView) -> Reach<'a> {
@@ -236,7 +252,8 @@ impl Revised {
             return Err(self.stop(self.seen + 1, NotRedone::SourceChanged));
         }
         let amends = !definition.key.is_empty() && !self.draft.effect.overlay.added.is_empty();
-        Ok(Ahead::unseen(&self.effects, self.effects.inserted().collect(), amends))
+        let ahead = Ahead::unseen(&self.effects, self.effects.inserted().collect(), amends);
+        Ok(ahead.keyed_by(&definition.key))
     }
 
     /// One pass, and its weight. None if a source has changed. After that or an error the draft is as it was.

@@ -185,7 +185,8 @@ impl Giving {
         draft.drop_own_dead_rows().await?;
         draft.claim_appended().await?;
         let revised = draft.revised().await?;
-        let ahead = Ahead::unseen(&revised.effects, keys, amends);
+        let ahead =
+            Ahead::unseen(&revised.effects, keys, amends).keyed_by(&revised.base.definition().key);
         Ok(Self { revised, ahead, was_blind: true, doubtful })
     }
 
