@@ -8,6 +8,6 @@
 
 **Fix.** It begins again only until its views have been found to go with its tables, which is before any row is read.
 
-**Test.** `sql/test_races.py`, where `sync from v` meets `next load`.
+**Test.** `test_a_refused_write_does_not_start_again_because_its_view_was_saved_again`. The sweep of races cannot show it, since to run last is one of the orders that it allows.
 
 **Cost.** The caller now gets that `ConflictError`.

@@ -6,8 +6,8 @@
 
 **Cause.** Both went by versions, and a rename makes none.
 
-**Fix.** A replace, a view that is saved again, and a statement of SQL that has made a pass all send the name as a condition of their commit. A statement that starts again looks the name up.
+**Fix.** A replace, and a view that is saved again, send the name as a condition of their commit. A statement of SQL stays ahead once its table has another name, and starts again only on a version from before that. To send its name too was tried first, but refused two tested races that had ended rightly.
 
 **Test.** The tests of `api/test_starting_again.py` whose table or view has lost its name.
 
-**Cost.** Such a race ends in `ConflictError`.
+**Cost.** A rename refuses a replace that is under way.

@@ -19,6 +19,9 @@ JOBS = {
     "query of a view": "SELECT count(*) FROM v",
     "merge from a view": MERGE,
     "insert with a key": "INSERT INTO t SELECT id + 1000000 * ({n} + 1), kg FROM s WHERE id < 9",
+    "upsert from a view": "INSERT OR REPLACE INTO t SELECT * FROM v",
+    "upsert from a quiet table": "INSERT OR REPLACE INTO t SELECT * FROM report",
+    "overwrite": "INSERT OVERWRITE report SELECT * FROM v",
     "replace": "CREATE OR REPLACE TABLE report AS SELECT * FROM v",
     "transaction": "BEGIN; INSERT INTO report SELECT * FROM v; DELETE FROM report "
     "WHERE id IN (SELECT id FROM v); COMMIT",

@@ -77,7 +77,11 @@ pub fn check(
 ) -> Result<Option<Reason>, Unfetched> {
     let changes = if mine.is_some_and(|mine| mine.is_row_by_row) { adds_to } else { touches };
     let escapes = |mine: &Change| {
-        mine.minds_conditions && Outline { added: &mine.add, taken: &mine.taken }.escapes(theirs)
+        // An overwrite does not claim the keys that it writes.
+        let names_keys = theirs.operation != Operation::Append && claims(theirs).is_some();
+        mine.minds_conditions
+            && (mine.replaces.is_some() && names_keys
+                || Outline { added: &mine.add, taken: &mine.taken }.escapes(theirs))
     };
     if read.is_some_and(|read| changes(theirs, read)) || mine.is_some_and(escapes) {
         return Ok(Some(Reason::ReadChanged));

@@ -363,7 +363,16 @@ async fn stage(
         wanted.note_start(&sources.searched);
         let table = guard(terms.target(within, &name).await?)?;
         match write {
-            Kind::Insert(rows) => insert(rows, &sources, &table, engine).await,
+            Kind::Insert(rows) => {
+                let is_from_others =
+                    wanted.has_sources(Some(&name)) || !sources.sql_views.is_empty();
+                let minds_conditions = rows.how == InsertOp::Overwrite && is_from_others;
+                let count = insert(rows, &sources, &table, engine).await?;
+                if minds_conditions {
+                    table.mind_conditions().await?;
+                }
+                Ok(count)
+            }
             Kind::Change(change) => {
                 let view = match wanted.among(&sources.views, &name) {
                     Some(view) => view.clone(),

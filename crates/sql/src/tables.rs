@@ -231,17 +231,10 @@ impl Wanted {
             let latest = views.push_mut(own.table().view(Target::Latest).await?);
             let unknown =
                 Error::conflict(own.table().name(), latest.version(), Reason::ReadChanged);
-            let (name, sql_views) = (own.table().name(), self.sql_views());
-            let (outdated, holder) =
-                futures::join!(lake.first_outdated(&sources, &sql_views), lake.table(name));
-            match holder {
-                Ok(holder) if holder.id() == own.table().id() => {}
-                Ok(_) | Err(Error::NotFound(_)) => {
-                    return Err(Error::conflict(name, latest.version(), Reason::Definition));
-                }
-                Err(error) => return Err(error),
-            }
-            if let Some(conflict) = outdated?.or(self.has_information().then_some(unknown)) {
+            let sql_views = self.sql_views();
+            let outdated = lake.first_outdated(&sources, &sql_views);
+            let (outdated, ()) = futures::try_join!(outdated, require_name(lake, latest))?;
+            if let Some(conflict) = outdated.or(self.has_information().then_some(unknown)) {
                 return Err(conflict.not_redone(NotRedone::SourceChanged));
             }
         }
@@ -446,6 +439,21 @@ impl Scope {
             }
         };
         names.iter().map(|name| snapshot.table(name).cloned()).collect()
+    }
+}
+
+/// Fails if a version came after its table had lost its name.
+async fn require_name(lake: &Lake, view: &TableView) -> Result<()> {
+    let (name, id) = (view.table().name(), view.table().id());
+    if lake.table(name).await.is_ok_and(|now| now.id() == id) {
+        return Ok(());
+    }
+    match lake.snapshot(Some(&[name.to_owned()]), Some(view.timestamp())).await {
+        Ok(then) if then.table(name).is_ok_and(|it| it.table().id() == id) => Ok(()),
+        Ok(_) | Err(Error::NotFound(_)) => {
+            Err(Error::conflict(name, view.version(), Reason::Definition))
+        }
+        Err(error) => Err(error),
     }
 }
 

@@ -669,9 +669,15 @@ def test_a_partial_upsert_is_laid_over_a_merge_that_comes_first(uri, overtaken, 
     lake.verify()
 
 
-@pytest.mark.parametrize("also", ["", "ALTER TABLE live ADD COLUMN note TEXT"])
-def test_a_statement_is_not_redone_on_a_table_that_has_lost_its_name(shop, overtaken, also):
-    rival = f"ALTER TABLE lines RENAME TO live; INSERT INTO live VALUES (7, 0); {also}"
+def test_a_statement_is_not_redone_on_a_table_that_has_lost_its_name(shop, overtaken):
+    rival = "ALTER TABLE lines RENAME TO live; INSERT INTO live VALUES (7, 0)"
+    overtaken("DELETE FROM lines WHERE id > 1", lambda: shop.sql(rival))
+    assert ids(shop.table("live").scan()) == [1, 7]
+
+
+def test_nor_does_it_start_again_on_a_table_that_has_lost_its_name(shop, overtaken):
+    rival = """ALTER TABLE lines RENAME TO live; INSERT INTO live VALUES (7, 0);
+        ALTER TABLE live ADD COLUMN note TEXT"""
     with pytest.raises(ll.ConflictError):
         overtaken("DELETE FROM lines WHERE id > 1", lambda: shop.sql(rival))
     assert ids(shop.table("live").scan()) == [1, 7, 9]
@@ -708,3 +714,22 @@ def test_an_upsert_from_a_quiet_table_lands_though_its_keys_keep_changing(shop, 
     slow.sql(f"INSERT OR REPLACE INTO t SELECT id, 9 FROM {source}")
     assert not rivals
     assert shop.table("t").scan().to_arrow().to_pylist() == [{"id": 1, "n": 9}]
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        "MERGE INTO lines USING v ON lines.id = v.id WHEN NOT MATCHED BY SOURCE THEN DELETE",
+        "INSERT OVERWRITE lines SELECT id, 0 FROM v",
+        "CREATE OR REPLACE TABLE lines AS SELECT id FROM v",
+    ],
+)
+def test_a_refused_write_does_not_start_again_because_its_view_was_saved_again(
+    shop, overtaken, write
+):
+    view = "CREATE OR REPLACE VIEW v AS SELECT id FROM orders"
+    shop.sql(view)
+    rival = f"DELETE FROM orders; {view}; UPDATE lines SET id = 8 WHERE id = 9"
+    with pytest.raises(ll.ConflictError):
+        overtaken(write, lambda: shop.sql(rival))
+    assert ids(shop.table("lines").scan()) == [1, 8]

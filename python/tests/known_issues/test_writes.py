@@ -40,3 +40,22 @@ def test_a_transaction_on_an_open_handle_goes_by_the_present_columns(lake, folde
     ll.open(folder).sql("ALTER TABLE shipments RENAME COLUMN depot TO old, ADD COLUMN depot TEXT")
     with lake.transaction() as transaction:
         transaction.table(table).append(rows(2))
+
+
+@known("its second source is read fresh, and does not fit the first", ll.ConflictError)
+def test_a_transaction_copies_two_busy_tables_that_it_has_not_opened(lake, folder):
+    lake.sql("""CREATE TABLE a AS SELECT 1 AS id; CREATE TABLE b AS SELECT 10 AS id;
+        CREATE TABLE copies (id BIGINT)""")
+    with ll.open(folder).transaction() as transaction:
+        transaction.sql("INSERT INTO copies SELECT id FROM a")
+        lake.sql("INSERT INTO a VALUES (2); INSERT INTO b VALUES (20)")
+        transaction.sql("INSERT INTO copies SELECT id FROM b")
+    assert sorted(lake.table("copies").scan().to_arrow()["id"].to_pylist()) == [1, 10]
+
+
+@known("Python makes a second table, named default.orders", AssertionError)
+def test_a_full_name_in_the_default_namespace_means_one_table(lake):
+    lake.sql("CREATE TABLE default.orders (id BIGINT)")
+    with contextlib.suppress(ll.InvalidInputError):
+        lake.create_table("default.orders", lake.table("orders").schema, exist_ok=True)
+    assert lake.tables() == ["orders"]

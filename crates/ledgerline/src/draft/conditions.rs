@@ -32,6 +32,8 @@ pub(super) struct Conditions {
     /// Cover the rows that it has looked for, other than by keys that it claims. This binds the later
     /// writes that would stay ahead of it.
     pub searched: Vec<Filter>,
+    /// No other write has looked for one of its rows, even if that found none.
+    pub minds_conditions: bool,
     /// It takes away none of these rows. Its writer checks that.
     pub spared: Vec<Spared>,
     /// The definition is still as its writes took it to be.
@@ -52,6 +54,7 @@ impl Default for Conditions {
             reads: Reads::default(),
             seen: None,
             searched: Vec::new(),
+            minds_conditions: false,
             spared: Vec::new(),
             premise: Premise::default(),
             oldest_revision: u32::MAX,

@@ -77,6 +77,7 @@ impl Draft {
             kept: copied.and_then(|it| it.all.clone()),
             omitted: is_by_key.then(|| self.omitted()).flatten(),
             searched: self.searched(),
+            minds_conditions: conditions.minds_conditions,
             replaces: (!conditions.replaces.is_empty())
                 .then(|| Filter::Or(conditions.replaces.clone())),
             premise: self.whole_premise(),

@@ -148,6 +148,10 @@ impl Draft {
         self.base.is_some()
     }
 
+    pub fn mind_conditions(&mut self) {
+        self.conditions.minds_conditions = true;
+    }
+
     pub fn check_terms(&self, terms: &Terms) -> Result<()> {
         terms.note.iter().try_for_each(|it| it.after(self.effect.note.as_deref()).map(drop))?;
         match (&self.effect.token, &terms.token) {

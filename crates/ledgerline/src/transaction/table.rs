@@ -219,6 +219,12 @@ impl TransactionTable {
         self.write(write).await
     }
 
+    /// Has an overwrite refused by a delete or an update that may have meant its new rows, even if
+    /// that changed none. It may have followed a change of the tables that those rows come from.
+    pub async fn mind_conditions(&self) -> Result<()> {
+        self.draft().await.map(|mut draft| draft.mind_conditions())
+    }
+
     /// Takes away rows by their ids and writes others, all or none. Counts the rows affected.
     pub async fn edit(&self, how: Editing, edits: BoxStream<'_, Result<Edit>>) -> Result<u64> {
         let mut draft = self.draft_to_write().await?;

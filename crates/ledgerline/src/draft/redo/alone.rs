@@ -16,7 +16,6 @@ use ledgerline_format::conflict::ahead::Ahead;
 use ledgerline_format::{Attached, Bounds, Cause, Filter, KeySet, Missed, Reach};
 
 use super::{Revised, Trail};
-use crate::draft::premise::by_name;
 use crate::draft::rows::{Editor, duplicate_key};
 use crate::draft::{CHUNK_BYTES, Draft};
 use crate::{
@@ -107,14 +106,7 @@ impl Redoing {
             Some(revised) => revised,
             None => {
                 let (emptied, trail) = (self.made.emptied(), self.trail.take());
-                let mut made = std::mem::replace(&mut self.made, emptied);
-                if let Some(base) =
-                    made.base.as_ref().filter(|_| self.statement.extent().is_by_name)
-                {
-                    made.conditions
-                        .seen
-                        .get_or_insert(by_name(&base.definition, made.table.name()));
-                }
+                let made = std::mem::replace(&mut self.made, emptied);
                 let trail = trail.ok_or_else(never_begun)?;
                 self.revised.insert(Revised::begin(made, trail).await?)
             }
@@ -266,6 +258,9 @@ impl Revised {
         if backlog.version > self.seen && lake.first_outdated(sources, views).await?.is_some() {
             return Ok(None);
         }
+        if statement.extent().is_by_name && self.has_lost_its_name(backlog.version).await? {
+            return Ok(None);
+        }
         let removed =
             if reach.inserts.is_empty() { keep_removed_files(&mut backlog) } else { Vec::new() };
         if may_share_rows(&removed, &self.draft.effect.taken) {
@@ -278,6 +273,13 @@ impl Revised {
             }
             result => result.map(Some),
         }
+    }
+
+    /// A rename makes no version, but the head that gave a later one has the new name.
+    async fn has_lost_its_name(&self, version: Version) -> Result<bool> {
+        let table = self.base.table();
+        let head = table.head_through(version).await?;
+        Ok(head.state.table.name.as_deref().is_some_and(|now| now != table.name()))
     }
 
     async fn make_up_for(
