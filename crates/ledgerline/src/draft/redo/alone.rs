@@ -121,11 +121,11 @@ impl Redoing {
         let extent = self.statement.extent();
         let Some(revised) = &self.revised else {
             let mut edit = self.made.edit()?;
-            edit.depend_on(reach_of(extent, &self.made.peek().await?));
+            depend_on(&mut edit, extent, &self.made.peek().await?);
             return Ok(edit);
         };
         let depend = |edit: &mut Edit| {
-            edit.depend_on(reach_of(extent, &revised.base));
+            depend_on(edit, extent, &revised.base);
             if self.ahead.is_some() {
                 edit.depend_on_all();
             }
@@ -153,6 +153,14 @@ impl Redoing {
 
 fn never_begun() -> Error {
     invalid("the statement has not been run")
+}
+
+/// If its sources have changed, a condition that it missed must be judged as one that came after it.
+fn depend_on(edit: &mut Edit, extent: &Extent, base: &TableView) {
+    edit.depend_on(reach_of(extent, base));
+    if !extent.sources.is_empty() || !extent.views.is_empty() {
+        edit.mind_conditions();
+    }
 }
 
 fn reach_of<'a>(extent: &'a Extent, base: &'a TableView) -> Reach<'a> {
@@ -236,7 +244,8 @@ impl Revised {
             return Err(self.stop(self.seen + 1, NotRedone::SourceChanged));
         }
         let amends = !definition.key.is_empty() && !self.draft.effect.overlay.added.is_empty();
-        Ok(Ahead::unseen(&self.effects, self.effects.inserted().collect(), amends))
+        let ahead = Ahead::unseen(&self.effects, self.effects.inserted().collect(), amends);
+        Ok(ahead.keyed_by(&definition.key))
     }
 
     /// One pass, and its weight. None if a source has changed. After that or an error the draft is as it was.
@@ -247,6 +256,9 @@ impl Revised {
         // That holds for a commit which changed no row too, since it may have looked for one.
         let (Extent { sources, views, .. }, lake) = (statement.extent(), self.base.table().lake());
         if backlog.version > self.seen && lake.first_outdated(sources, views).await?.is_some() {
+            return Ok(None);
+        }
+        if statement.extent().is_by_name && self.has_lost_its_name(backlog.version).await? {
             return Ok(None);
         }
         let removed =
@@ -261,6 +273,13 @@ impl Revised {
             }
             result => result.map(Some),
         }
+    }
+
+    /// A rename makes no version, but the head that gave a later one has the new name.
+    async fn has_lost_its_name(&self, version: Version) -> Result<bool> {
+        let table = self.base.table();
+        let head = table.head_through(version).await?;
+        Ok(head.state.table.name.as_deref().is_some_and(|now| now != table.name()))
     }
 
     async fn make_up_for(
