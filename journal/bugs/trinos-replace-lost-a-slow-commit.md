@@ -10,4 +10,4 @@
 
 **Test.** `test_a_commit_that_is_on_its_way_is_not_lost_or_passed_over`.
 
-**Cost.** One put for each table of each query, beside the building of its answer. The two tests in `costs.rs` now allow exactly that one more. Closing the log at the query's time would cost a record in the table's log instead, and a note in a server's memory fails with two servers.
+**Cost.** One put for each table of each query, beside the building of its answer. The two tests in `costs.rs` now allow that one more, and a tenth for slow puts that are sent twice. Closing the log at the query's time would cost a record in the table's log instead, and a note in a server's memory fails with two servers.

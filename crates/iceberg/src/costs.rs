@@ -41,6 +41,11 @@ async fn create(lake: &Lake, name: &str) -> Table {
     table
 }
 
+/// The puts by which queries note the first versions of so many tables. A slow one is sent twice.
+fn notes(tables: usize) -> u64 {
+    tables as u64 * 11 / 10
+}
+
 /// Those of a query of Trino's that begins now.
 async fn query(catalog: &Catalog) -> HeaderMap {
     let mut headers = HeaderMap::new();
@@ -82,8 +87,7 @@ async fn a_crowd_of_queries_beside_300_commits_a_second_shares_at_most_30_puts_a
     let counts = counted.take_counts();
     waits.sort();
     println!("median {:?}, {counts:?}", waits[waits.len() / 2]);
-    // Each query also notes its first version.
-    assert!(counts.puts + counts.creates <= 30 * SECONDS + waits.len() as u64, "{counts:?}");
+    assert!(counts.puts + counts.creates <= 30 * SECONDS + notes(waits.len()), "{counts:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -91,7 +95,7 @@ async fn a_query_of_every_tables_columns_makes_a_few_requests_for_each() {
     let (lake, catalog, counted) = lake_and_catalog();
     let names = Vec::from_iter((0..200).map(|number| format!("t{number}")));
     join_all(names.iter().map(|name| create(&lake, name))).await;
-    for (most_gets, most_puts) in [(16, 7), (9, 1)] {
+    for (most_gets, most_puts) in [(16, 6), (9, 0)] {
         sleep(Duration::from_secs(60)).await;
         counted.take_counts();
         let headers = query(&catalog).await;
@@ -101,7 +105,7 @@ async fn a_query_of_every_tables_columns_makes_a_few_requests_for_each() {
         let counts = counted.take_counts();
         println!("{counts:?}");
         assert!(counts.gets <= 200 * most_gets, "{counts:?}");
-        assert!(counts.puts + counts.creates <= 200 * most_puts, "{counts:?}");
+        assert!(counts.puts + counts.creates <= 200 * most_puts + notes(200), "{counts:?}");
     }
 }
 

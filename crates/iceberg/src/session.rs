@@ -36,7 +36,7 @@ pub struct Session {
     /// The count when it last wrote.
     #[serde(default)]
     pub moved_on_after: u64,
-    /// The count when it last saved a commit, if it had opened a serializable table.
+    /// The count when its last commit was saved or refused, if it had opened a serializable table.
     #[serde(default)]
     pub committed_after: u64,
     edits: u64,

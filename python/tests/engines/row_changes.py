@@ -191,6 +191,10 @@ def check_a_serializable_source(engine, lake, rivals):
     engine.sql(f"UPDATE {b} SET kg = 5")
     engine.sql(f"UPDATE {a} SET kg = kg + 1")
     assert contents(one)[1][2] == 72
+    rivals.last = lambda: other.append(rows(60))
+    with pytest.raises(EngineError):
+        engine.sql(f"UPDATE {b} SET kg = 6")
+    engine.sql(f"UPDATE {a} SET kg = kg + 1")
 
 
 def check_a_row_that_is_superseded_stays_so(engine, lake):

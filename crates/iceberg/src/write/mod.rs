@@ -466,10 +466,23 @@ impl Catalog {
             return Ok((None, Vec::new()));
         }
         self.add_reads(&mut prepared, opened).await?;
+        let made = self.save_or_rebase(&mut prepared).await;
+        let has_ended = made.as_ref().map_or_else(Failure::is_refusal, |_| true);
+        if let Some(client) = client.filter(|_| library == Library::DuckDb)
+            && has_ended
+            && !opened.is_empty()
+        {
+            // A failure can only have its next commit refused.
+            self.record(client.id, Event::Committed).await.ok();
+        }
+        Ok((made?, prepared.into_iter().flat_map(|it| it.litter).collect()))
+    }
+
+    async fn save_or_rebase(&self, prepared: &mut [Prepared]) -> Result<Option<Version>> {
         let mut rebases = 0..MOST_REBASES;
-        let made = loop {
-            let failure = match self.save(&prepared).await {
-                Ok(made) => break made,
+        loop {
+            let failure = match self.save(prepared).await {
+                Ok(made) => return Ok(made),
                 Err(failure) if failure.is_refusal() => {
                     prepared.iter().find_map(Prepared::refusal).unwrap_or(failure)
                 }
@@ -487,12 +500,7 @@ impl Catalog {
             if !moved.await.map_err(Failure::of_commit)?.contains(&true) {
                 return Err(failure);
             }
-        };
-        if let Some(client) = client.filter(|_| library == Library::DuckDb && !opened.is_empty()) {
-            // A failure can only have its next commit refused.
-            self.record(client.id, Event::Committed).await.ok();
         }
-        Ok((made, prepared.into_iter().flat_map(|it| it.litter).collect()))
     }
 
     async fn after_commit(&self, table: &Table, (library, client): Sender) -> Result<Served> {
