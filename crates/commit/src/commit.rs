@@ -211,7 +211,7 @@ impl Writer {
     ) -> Result<Result<(), Refusal>> {
         check_limits(&action, None)?;
         self.objects().prepare_to_write().await?;
-        let id = CommitId::of_record(log, self.0.clients.begin(self.objects()));
+        let id = CommitId::of_record(log, self.0.clients.begin(self.objects(), &[log]));
         let (write, delivery) = (Write::new(id.request, action), Delivery::default());
         let deadline = Instant::now() + self.options().timeout;
         let deliver = self.deliver_one(log, write, &delivery);
