@@ -36,8 +36,12 @@ impl Client {
         drafts[0].intent.token = Some(token.clone());
 
         let result = self.commit(&drafts).await;
-        match result {
+        match &result {
             Ok(()) => instance.next.sequence += 1,
+            // These restores stop no job, as an older release's. The writer goes on without the batch.
+            Err(Error::InvalidInput(why)) if why.contains("has undone this batch") => {
+                instance.next.sequence += 1;
+            }
             Err(Error::Conflict { reason: Reason::Epoch, .. }) => *slot = None,
             Err(_) => {}
         }
