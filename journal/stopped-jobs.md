@@ -63,7 +63,8 @@ A commit to a table with no stopped job makes no more requests than before.
 
 ## What is left
 
-- A stage that writes several tables has its place in one. A restore or a replace of another does not stop it, since nothing in that table names the stage. So it is for a writer whose name is on one table of its transaction. The remedy is to note the job in every table that it writes, which is a further change of the format.
+- A stage that writes several tables has its place in one. A restore or a replace of another does not stop it, since nothing in that table names the stage. So it is for a writer whose name is on one table of its transaction. The remedy is to note the job in every table that it writes, and neither way of doing so has been built.
+  Copying the writer's name to each table would have the repeat of a batch from before the upgrade refused, and would collide with that name's own batches there. A plain offset in each other table, which moves with the job's place, needs no new bytes and looks sound. It costs a read of each such table, and `unsubscribe` and `reset_writer` would have to find and remove it.
 - A pin does not keep the places of its version. Once that history has expired, the stopped jobs must be reset or skipped.
 - A restore that an older release made is found only while it is retained, and only by a repeat of a batch.
 - A racing upsert still refuses a restore, as before, even if its writer would be stopped.

@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import operator
 import socket
 from datetime import timedelta
+from functools import partial
 from typing import TYPE_CHECKING
 
 from . import _convert, _native
@@ -27,11 +29,21 @@ class Subscription:
     def __init__(self, lake: Lake, subscription: _native.Subscription) -> None:
         self._lake = lake
         self._handle = subscription
+        # What an interrupted poll had taken, and never gave to its caller.
+        self._ungiven: list[_native.Source] = []
 
     def poll(self, timeout: timedelta | float | None = None) -> Changes | None:
         """The next changes, or None if there are none within `timeout`, or so many seconds."""
-        source = self._handle.poll(_convert.optional_span("timeout", timeout))
-        return None if source is None else Changes(self._lake, source)
+        wait = partial(self._handle.poll, _convert.optional_span("timeout", timeout))
+        taken: list[_native.Source | None] = []
+        try:
+            # A signal's handler may raise as a call returns, which would lose a plain result.
+            taken.extend(map(operator.call, [self._ungiven.pop if self._ungiven else wait]))
+            return None if taken[0] is None else Changes(self._lake, taken[0])
+        except BaseException:
+            if taken and taken[0] is not None:
+                self._ungiven += (taken[0],)
+            raise
 
     def accept(self, version: int) -> None:
         """Lets it go on at this version, and at any earlier one.
@@ -56,8 +68,9 @@ class Subscription:
         import asyncio
 
         while True:
-            with socket.socket(fileno=self._handle.watch()) as ready:
-                ready.setblocking(False)
-                await asyncio.get_running_loop().sock_recv(ready, 1)
+            if not self._ungiven:
+                with socket.socket(fileno=self._handle.watch()) as ready:
+                    ready.setblocking(False)
+                    await asyncio.get_running_loop().sock_recv(ready, 1)
             if (changes := self.poll(0)) is not None:
                 return changes

@@ -1,10 +1,12 @@
 """What calls of several steps say, and leave, when they end early."""
 
+import asyncio
 import signal
 import subprocess
 import sys
 import threading
 import time
+from unittest.mock import Mock
 
 import ledgerline as ll
 import pyarrow as pa
@@ -155,3 +157,17 @@ def test_a_name_that_subscribes_again_gets_what_came_before_a_drop(lake):
     with pytest.raises(ll.NotFoundError):
         subscription.poll(30)
     table.unsubscribe("job")
+
+
+@pytest.mark.parametrize("then", [next, lambda it: asyncio.run(it.__anext__())])
+def test_a_poll_that_is_interrupted_as_it_ends_skips_nothing(lake, monkeypatch, then):
+    table = lake.create_table("t", IDS)
+    subscription = table.subscribe()
+    table.append({"id": [1]})
+    with monkeypatch.context() as patch:
+        patch.setattr("ledgerline._subscription.Changes", Mock(side_effect=KeyboardInterrupt))
+        with pytest.raises(KeyboardInterrupt):
+            subscription.poll(30)
+    table.append({"id": [2]})
+    assert ids(then(subscription)) == [1]
+    assert ids(then(subscription)) == [2]
