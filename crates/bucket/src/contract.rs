@@ -189,9 +189,11 @@ impl Trial {
         sorted[..3].rotate_left(has_folders.into());
         self.lists("list/", None, &sorted).await?;
         self.lists("list/", Some("a"), &sorted).await?;
-        self.lists("list/", Some("list/a/15"), &sorted[2 - usize::from(has_folders)..]).await?;
-        for (index, after) in sorted.iter().enumerate() {
-            self.lists("list/", Some(after), &sorted[index + 1..]).await?;
+        let between = ("list/a/15", 2 - usize::from(has_folders));
+        for (after, next) in sorted.into_iter().zip(1..).chain([between]) {
+            // The client passes over whatever does not sort after that key.
+            let rest = Vec::from_iter(sorted[next..].iter().filter(|it| **it > after));
+            self.lists("list/", Some(after), &rest).await?;
         }
         self.lists("nothing/", None, &sorted[..0]).await?;
         let at_the_root = self.keys("", None).await?.into_iter().find(|key| key == "listing");
