@@ -11,3 +11,5 @@
 **Test.** `a_revocation_that_finds_no_grant_bars_one_that_is_on_its_way`.
 
 **Cost.** A mistyped revocation takes a commit, and two of the 1,024 changes that are remembered. Release 0.4.0 shows the pair.
+
+**Tried.** History first knew such a pair by its one time. But records share a time while a log's clock stands still, and two older tests then lost real changes. The record now has a mark.

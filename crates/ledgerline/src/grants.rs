@@ -31,6 +31,9 @@ const SLACK: Duration = Duration::from_millis(50);
 const _: () =
     assert!(LEASE.saturating_add(SLACK).as_millis() <= PLAN_OUTLASTS_SUSPENSION.as_millis());
 
+/// In the place of its maker's host, this marks a record that makes and revokes the same grants.
+const NEVER_STOOD: &str = "(never granted)";
+
 /// What a right is on, by name.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum On {
@@ -289,7 +292,9 @@ impl Lake {
     pub async fn grant_history(&self) -> Result<Vec<GrantEvent>> {
         let catalog = &self.logs().lake().refresh().await?.state.catalog;
         let names = names_of(catalog);
-        let events = lasting_changes(&catalog.grants).into_iter().rev().map(|change| {
+        let has_stood =
+            |it: &&GrantChange| it.by.as_ref().and_then(|by| by.parts()[1]) != Some(NEVER_STOOD);
+        let events = catalog.grants.changes.iter().rev().filter(has_stood).map(|change| {
             let by = change.by.as_ref().map(Author::parts).unwrap_or_default();
             let [user, host] = by.map(|it| it.map(str::to_owned));
             let operation = if change.is_granted { "grant" } else { "revoke" };
@@ -330,7 +335,13 @@ impl Lake {
                 let require = Action::Require(Required { reader_features, ..Required::default() });
                 Box::pin(writer.record(LogId::Lake, require)).await?.map_err(refused)?;
             }
-            let (seen, by) = (*position, writer.author().cloned());
+            let (seen, mut by) = (*position, writer.author().cloned());
+            if !add.is_empty() && add == remove {
+                by = Author::new(
+                    by.as_ref().and_then(|it| it.parts()[0]).unwrap_or_default(),
+                    NEVER_STOOD,
+                );
+            }
             let edit = Action::Grants(Arc::new(GrantEdit::Change { add, remove, seen, site, by }));
             match Box::pin(writer.commit_record(LogId::Lake, edit)).await? {
                 Err(Refusal::Outrun) => {}
@@ -372,20 +383,6 @@ fn check_creator(catalog: &Catalog, table: TableId, user: &Arc<str>) -> Result<(
         _ => return Ok(()),
     };
     Err(invalid(why))
-}
-
-/// Without the grants that were made and revoked at once, and so never stood.
-fn lasting_changes(grants: &Grants) -> Vec<&GrantChange> {
-    let mut lasting = Vec::<&GrantChange>::new();
-    for change in &grants.changes {
-        let mut at_once = lasting.iter().rev().take_while(|it| it.time == change.time);
-        let undoes = |it: &&GrantChange| it.is_granted && it.grant == change.grant;
-        match at_once.position(undoes) {
-            Some(back) => _ = lasting.remove(lasting.len() - 1 - back),
-            None => lasting.push(change),
-        }
-    }
-    lasting
 }
 
 fn check_some(grants: &[Grant]) -> Result<()> {
