@@ -5,6 +5,7 @@ use ledgerline_commit::not_dropped;
 use ledgerline_format::{Basis, Catalog, Definition, Filter, layout};
 use serde::Serialize;
 
+use crate::namespaces::check_new_name;
 use crate::{Error, Kind, Lake, Result, Table, TableId, Time, Version};
 
 const TABLES_AT_ONCE: usize = 32;
@@ -72,6 +73,7 @@ impl Lake {
         name: &str,
         to: Option<&str>,
     ) -> Result<(TableId, String)> {
+        to.into_iter().try_for_each(check_new_name)?;
         let catalog = &self.logs().lake().refresh().await?.state.catalog;
         let is_meant = |(id, _): &(TableId, &str)| kind.is_none_or(|it| it == catalog.kind_of(*id));
         let dropped = || catalog.dropped_tables().filter(is_meant);

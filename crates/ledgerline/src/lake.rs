@@ -18,6 +18,7 @@ use ledgerline_log::{Logs, Observed};
 use ledgerline_relay::{Network, Router};
 
 use crate::compact::Budget;
+use crate::namespaces::check_new_name;
 use crate::notes::{this_host, this_user};
 use crate::outside::Outside;
 use crate::transaction::{Habits, RecentTables};
@@ -358,6 +359,7 @@ impl Lake {
         schema: &Schema,
         options: &TableOptions,
     ) -> Result<Table> {
+        check_new_name(name)?;
         let (definition, id) =
             (define(schema, options)?, TableId(self.logs().objects().env().random()));
         let saved = self
@@ -380,6 +382,7 @@ impl Lake {
 
     /// Fails if a table or a view has this name now, which spares the work of filling another.
     pub async fn require_free(&self, name: &str) -> Result<()> {
+        check_new_name(name)?;
         match self.writer().holder(name).await {
             Ok(_) => Err(Error::AlreadyExists(format!("the name {name:?} is in use"))),
             Err(Error::NotFound(_)) => Ok(()),
@@ -420,6 +423,7 @@ impl Lake {
 
     /// Renames a table. Its history and its files stay as they are.
     pub async fn rename_table(&self, from: &str, to: &str) -> Result<()> {
+        check_new_name(to)?;
         self.writer().rename_table(from, to).await
     }
 

@@ -38,6 +38,16 @@ pub fn join(levels: &[String], table: &str) -> Option<String> {
     (is_valid_name(&name) && found == levels && member == table).then_some(name)
 }
 
+/// Refuses to give a table or a view a name that SQL would take for another's.
+pub(crate) fn check_new_name(name: &str) -> Result<()> {
+    match name.rsplit_once('.') {
+        Some((DEFAULT, own)) if !own.is_empty() => Err(Error::InvalidInput(format!(
+            "a name in the default namespace has no prefix: write {own:?} for {name:?}"
+        ))),
+        _ => Ok(()),
+    }
+}
+
 /// The tables, views and namespaces of a lake, at one moment.
 pub struct Listing {
     /// The names of the tables.

@@ -10,6 +10,7 @@ use ledgerline_format::{Action, Basis, Change, LogId};
 use ledgerline_log::View;
 
 use crate::draft::premise::by_name;
+use crate::namespaces::check_new_name;
 use crate::{
     Definition, Error, Kind, Lake, Operation, Reason, Result, SqlView, TableId, TableOptions,
     Target, Time, Version,
@@ -146,6 +147,7 @@ impl Lake {
 
     /// Creates a view with a [definition of one](replace::view).
     pub async fn create_view(&self, name: &str, definition: Definition) -> Result<TableId> {
+        check_new_name(name)?;
         self.require_views().await?;
         let (id, note) = (TableId(self.logs().objects().env().random()), self.first_rows(vec![]));
         self.writer().create_table_at(id, name, definition, note).await.map(|_| id)
@@ -169,6 +171,7 @@ impl Lake {
 
     /// Renames a view. Those that select from it go on using the old name.
     pub async fn rename_view(&self, from: &str, to: &str) -> Result<()> {
+        check_new_name(to)?;
         self.writer().rename(Kind::View, from, to).await
     }
 

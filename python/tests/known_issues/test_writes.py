@@ -51,11 +51,3 @@ def test_a_transaction_copies_two_busy_tables_that_it_has_not_opened(lake, folde
         lake.sql("INSERT INTO a VALUES (2); INSERT INTO b VALUES (20)")
         transaction.sql("INSERT INTO copies SELECT id FROM b")
     assert sorted(lake.table("copies").scan().to_arrow()["id"].to_pylist()) == [1, 10]
-
-
-@known("Python makes a second table, named default.orders", AssertionError)
-def test_a_full_name_in_the_default_namespace_means_one_table(lake):
-    lake.sql("CREATE TABLE default.orders (id BIGINT)")
-    with contextlib.suppress(ll.InvalidInputError):
-        lake.create_table("default.orders", lake.table("orders").schema, exist_ok=True)
-    assert lake.tables() == ["orders"]

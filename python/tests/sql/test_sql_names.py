@@ -541,3 +541,17 @@ def test_a_correlated_limit_is_refused_where_it_would_ignore_a_sort(lake, source
         lake.sql(f"SELECT (SELECT x FROM {source} LIMIT 1) FROM b").to_arrow()
     query = f"SELECT (SELECT x FROM {source} ORDER BY x LIMIT 1) FROM b WHERE k = 2"
     assert rows(lake.sql(query).to_arrow()) == [(35,)]
+
+
+def test_nothing_is_given_a_name_that_sql_would_take_for_another():
+    lake = ll.open("memory://")
+    lake.sql("CREATE TABLE default.orders (id BIGINT); CREATE VIEW v AS SELECT 1 AS id")
+    for call in (
+        lambda: lake.create_table("default.orders", lake.table("orders").schema, exist_ok=True),
+        lambda: lake.create_view("default.w", "SELECT 1 AS id"),
+        lambda: lake.rename_table("orders", "default.old"),
+        lambda: lake.rename_view("v", "default.w"),
+    ):
+        with pytest.raises(ll.InvalidInputError, match="has no prefix"):
+            call()
+    assert lake.tables() == ["orders"]
