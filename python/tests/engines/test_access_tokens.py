@@ -174,3 +174,12 @@ def test_the_command_signs_a_token_where_there_is_no_issuer(guarded: Guarded) ->
     statuses = [guarded.call(good, "GET", it).status_code for it in (ORDERS, PAY)]
     assert statuses == [200, 404]
     assert guarded.call(expired, "GET", ORDERS).status_code == 401
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the handle's token is the shared one with `;ledgerline-handle=` and a name after it",
+)
+def test_no_answer_repeats_the_shared_token(guarded: Guarded) -> None:
+    assert TOKEN not in open_table(guarded, TOKEN, headers=JAVA)

@@ -592,3 +592,16 @@ def test_one_tables_future_moves_nothing_else_in_a_server(
         assert "dated in the future" in requests.delete(f"{tables}/own", headers=headers).text
     dated = ll.open(folder).table("other").history()[0].timestamp
     assert dated < datetime.now(UTC) + timedelta(seconds=4)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the next create is dated 30 minutes ahead"
+)
+def test_dropping_a_table_that_is_dated_ahead_dates_no_other(folder, run_ahead):
+    with ll.open(folder) as lake:
+        lake.create_table("own", SCHEMA)
+    run_ahead(30 * MINUTE, folder, "sql", "INSERT INTO own (id) VALUES (1)")
+    run_ahead(0, folder, "sql", "DROP TABLE own")
+    run_ahead(0, folder, "sql", "CREATE TABLE later (id INT)")
+    dated = ll.open(folder).table("later").history()[0].timestamp
+    assert dated < datetime.now(UTC) + timedelta(seconds=4)
