@@ -24,6 +24,7 @@ import org.apache.arrow.vector.types.pojo.Field;
  * @param unchanged the columns that it leaves out since only the old row has their values
  * @param hasOtherKey whether the record's key is not that of the row in its value
  * @param keyForm that of the record's key
+ * @param event null unless the record is one of Debezium's change events
  */
 record Change(
     Columns columns,
@@ -31,7 +32,8 @@ record Change(
     boolean deletes,
     Set<String> unchanged,
     boolean hasOtherKey,
-    KeyForm keyForm) {
+    KeyForm keyForm,
+    Debezium.Event event) {
   private static final String DELETED = "_ledgerline_deleted";
 
   /** The core's column for the paths that each row leaves out, parted by two zero bytes. */
@@ -45,7 +47,12 @@ record Change(
   record Omission(String within, Field field) {}
 
   Change(Columns columns, Map<String, Object> cells, boolean deletes) {
-    this(columns, cells, deletes, Set.of(), false, KeyForm.ABSENT);
+    this(columns, cells, deletes, Set.of(), false, KeyForm.ABSENT, null);
+  }
+
+  /** The cells of the table's key. */
+  List<Object> key() {
+    return columns.key().stream().map(cells::get).toList();
   }
 
   /** Writes changes in their order. They must have been converted for these columns. */
@@ -78,7 +85,7 @@ record Change(
     var united = new ArrayList<Change>();
     var open = new LinkedHashMap<List<Object>, Change>();
     for (Change next : changes) {
-      List<Object> key = next.columns.key().stream().map(next.cells::get).toList();
+      List<Object> key = next.key();
       Change last = open.put(key, next);
       if (last != null) {
         var both = last.deletes || next.deletes ? null : union(last.cells, next.cells);

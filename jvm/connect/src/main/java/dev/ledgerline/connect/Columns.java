@@ -28,13 +28,23 @@ record Columns(Schema schema, List<String> key) {
     return new Columns(destination.schema(lake), destination.settings(lake).key());
   }
 
+  List<String> names() {
+    return schema.getFields().stream().map(Field::getName).toList();
+  }
+
+  List<Field> keyFields() {
+    return key.stream().map(schema::findField).toList();
+  }
+
   /** It throws {@link DataException} unless the table is sure to take the record. */
   Change convert(SinkRecord record, Decoder decoder) {
     Object value = decoder.value(record);
     Object recordKey = key.isEmpty() ? null : parts(decoder.key(record));
+    Debezium.Event event = null;
     // A table that has an event's own fields stores events as they are.
     if (Debezium.isEvent(record) && !(has("op") && has("after"))) {
-      value = Debezium.rowOf(record, Cells.members("the event", value));
+      event = Debezium.read(record, Cells.members("the event", value));
+      value = event.after();
       if (!(recordKey instanceof Map<?, ?> parts && parts.keySet().equals(Set.copyOf(key)))) {
         throw BadRecords.intolerable(
             record,
@@ -49,13 +59,13 @@ record Columns(Schema schema, List<String> key) {
       var given = Cells.members("the record's value", value);
       return new Change(this, Cells.convertMembers(schema.getFields(), given, false), false);
     }
-    return value == null ? delete(record, recordKey) : upsert(value, recordKey);
+    return value == null ? delete(record, recordKey, event) : upsert(value, recordKey, event);
   }
 
-  private Change delete(SinkRecord record, Object recordKey) {
+  private Change delete(SinkRecord record, Object recordKey, Debezium.Event event) {
     KeyForm form = KeyForm.of(recordKey);
     try {
-      return new Change(this, keyCells(recordKey), true, Set.of(), false, form);
+      return new Change(this, keyCells(recordKey), true, Set.of(), false, form, event);
     } catch (DataException unfit) {
       throw form == KeyForm.ENCODED ? EncodedKey.refusal(record) : unfit;
     }
@@ -65,7 +75,7 @@ record Columns(Schema schema, List<String> key) {
     return schema.getFields().stream().anyMatch(it -> it.getName().equals(column));
   }
 
-  private Change upsert(Object value, Object recordKey) {
+  private Change upsert(Object value, Object recordKey, Debezium.Event event) {
     Map<String, Object> given = Cells.members("the record's value", value);
     Set<String> unchanged =
         given.keySet().stream()
@@ -77,7 +87,7 @@ record Columns(Schema schema, List<String> key) {
     }
     var cells = Cells.convertMembers(schema.getFields(), given, true);
     boolean hasOtherKey = recordKey != null && !names(recordKey, cells);
-    return new Change(this, cells, false, unchanged, hasOtherKey, KeyForm.of(recordKey));
+    return new Change(this, cells, false, unchanged, hasOtherKey, KeyForm.of(recordKey), event);
   }
 
   /** Whether a tombstone with this key would delete this row. */
@@ -92,8 +102,7 @@ record Columns(Schema schema, List<String> key) {
   private Map<String, Object> keyCells(Object recordKey) {
     var given = new HashMap<String, Object>();
     key.forEach(it -> given.put(it, fromKey(recordKey, it)));
-    List<Field> fields = key.stream().map(schema::findField).toList();
-    return Cells.convertMembers(fields, given, true);
+    return Cells.convertMembers(keyFields(), given, true);
   }
 
   /** A key that {@code StringConverter} has read may be a JSON object of the key's columns. */

@@ -3,14 +3,17 @@ package dev.ledgerline.connect;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.SinkRecord;
 
@@ -43,6 +46,22 @@ final class Debezium {
           "io.debezium.data.Uuid",
           "io.debezium.time.Date");
 
+  /** Of the times that a snapshot has moved to Java's old calendar, none is as late as this. */
+  private static final Instant GREGORIAN = Instant.parse("1582-10-25T00:00:00Z");
+
+  /**
+   * A change of one row.
+   *
+   * @param transaction the id of PostgreSQL's transaction, or null
+   * @param before null if the database did not send the old row
+   * @param after null for a delete
+   */
+  record Event(String op, Long transaction, Map<String, Object> before, Map<String, Object> after) {
+    Set<String> fields() {
+      return after.keySet();
+    }
+  }
+
   private Debezium() {}
 
   /** Whether a record is a change event that has not been unwrapped. */
@@ -56,8 +75,59 @@ final class Debezium {
         && schema.field("after") != null;
   }
 
+  static Event read(SinkRecord record, Map<String, Object> event) {
+    String op = String.valueOf(event.get("op"));
+    Map<String, Object> after = rowOf(record, event);
+    Map<?, ?> source = event.get("source") instanceof Map<?, ?> it ? it : Map.of();
+    if (!"postgresql".equals(source.get("connector"))) {
+      return new Event(op, null, null, after);
+    }
+    if (after != null) {
+      after.forEach((name, value) -> requireIntact(name, value, op.equals("r")));
+    }
+    Object before = event.get("before");
+    return new Event(
+        op,
+        source.get("txId") instanceof Long id ? id : null,
+        before == null ? null : Cells.members("the event's old row", before),
+        after);
+  }
+
+  /** Refuses the kinds of value that Debezium changes as it reads them from PostgreSQL. */
+  private static void requireIntact(String column, Object value, boolean isSnapshot) {
+    if (value instanceof List<?> items && !items.isEmpty()) {
+      if (items.stream().allMatch(Objects::isNull)) {
+        throw changed(column, "only nulls, which it sends for an array of several dimensions");
+      } else if (items.stream()
+          .anyMatch(it -> it instanceof LogicalValue time && time.isTimeOfDay())) {
+        throw changed(column, "an array of times, of which it drops the microseconds");
+      }
+      items.forEach(it -> requireIntact(column, it, isSnapshot));
+    } else if (isSnapshot && value instanceof LogicalValue it && it.isTimestampBefore(GREGORIAN)) {
+      throw changed(column, "a timestamp before 1583, which a snapshot moves by days");
+    }
+  }
+
+  private static DataException changed(String column, String what) {
+    return new DataException(
+        ("Debezium may have changed \"%s\", since it holds %s. Keep such values in another type,"
+                + " such as text, or name the column in the source's column.exclude.list")
+            .formatted(column, what));
+  }
+
+  /** The error for an event that lacks some of its table's columns. */
+  static ConnectException lacks(SinkRecord record, List<String> columns) {
+    return BadRecords.intolerable(
+        record,
+        ("the event lacks the columns %s, which would be left stale or null. PostgreSQL sends no"
+                + " changes of a generated column, and Debezium none of a composite type. Drop such"
+                + " a column from the table, and name it in the source's column.exclude.list. If the"
+                + " source had no such column at this event, name it in %s")
+            .formatted(columns, SinkConfig.UNSENT));
+  }
+
   /** The row that an event leaves, or null if it deletes one. */
-  static Object rowOf(SinkRecord record, Map<String, Object> event) {
+  private static Map<String, Object> rowOf(SinkRecord record, Map<String, Object> event) {
     return switch (String.valueOf(event.get("op"))) {
       case "r", "c" -> Cells.members("the event's new row", event.get("after"));
       case "u" -> updated(record, event);

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.CommitFailedException;
@@ -38,6 +39,10 @@ final class Group {
   private final Places places;
   private final SinkConfig config;
   private final Map<TopicPartition, GroupOffset> offsets = new HashMap<>();
+
+  /** The tables that each partition's offset names, and that could not be read at the start. */
+  private final Map<TopicPartition, List<Table>> missing = new HashMap<>();
+
   private final Set<TopicPartition> unread = new HashSet<>();
   private final Set<TopicPartition> unsaved = new HashSet<>();
 
@@ -59,7 +64,7 @@ final class Group {
   }
 
   void close(Collection<TopicPartition> partitions) {
-    for (var each : List.of(offsets.keySet(), unread, unsaved)) {
+    for (var each : List.of(offsets.keySet(), missing.keySet(), unread, unsaved)) {
       partitions.forEach(each::remove);
     }
   }
@@ -77,7 +82,7 @@ final class Group {
 
   private void resume(Consumer<?, ?> consumer) {
     Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(unread());
-    var read = new HashMap<Long, Map<TopicPartition, Place>>();
+    var read = new HashMap<Long, Optional<Map<TopicPartition, Place>>>();
     var named = new HashMap<TopicPartition, List<Held>>();
     unread.forEach(it -> named.put(it, namedBy(committed.get(it), it, read)));
     // Any table may have records of these, or have had its place set aside.
@@ -90,7 +95,7 @@ final class Group {
             .collect(Collectors.toSet());
     Map<TopicPartition, List<Held>> surveyed = survey(doubted);
     var bySetting = new StartSetting(consumer, unread(), config.start());
-    var starts = new HashMap<TopicPartition, Long>();
+    var starts = new HashMap<TopicPartition, GroupOffset>();
     var sought = new HashMap<TopicPartition, Long>();
     var settled = new HashMap<Held, Place>();
     for (TopicPartition it : unread) {
@@ -103,23 +108,36 @@ final class Group {
           new Resumption(config, it, topicId, committed.get(it), named.get(it), others);
       long start = resumption.start(() -> bySetting.of(it));
       settled.putAll(resumption.settle(start));
-      starts.put(it, start);
+      var offset = new GroupOffset(start, committed.get(it));
+      missing.put(it, new ArrayList<>());
+      for (Held held : named.get(it)) {
+        if (read.get(held.table().id()).isPresent()) {
+          offset.requireRecords(new Held(held.table(), settled.get(held)));
+        } else {
+          missing.get(it).add(held.table());
+        }
+      }
+      starts.put(it, offset);
       if (!resumption.goesByGroup()) {
         sought.put(it, start);
       }
     }
     places.move(settled);
-    starts.forEach((it, start) -> offsets.put(it, new GroupOffset(start)));
+    offsets.putAll(starts);
     names.forgetUnmarked(unread);
     settled.forEach(
         (held, place) -> {
-          if (config.mayRoute() && place.next() > 0 && place.mark().isEmpty()) {
+          if (config.mayRoute()
+              && !config.trustsNames()
+              && place.next() > 0
+              && place.mark().isEmpty()) {
             names.noteUnmarked(new Held(held.table(), place));
           }
           if (named.get(place.partition()).contains(held)
               || !place.isEmpty() && !new Held(held.table(), place).isRenamed(config)) {
             names.note(held.table(), place);
             offsets.get(place.partition()).add(held.table(), place.next());
+            note(new Held(held.table(), place));
           }
         });
     worker.seek(sought);
@@ -130,11 +148,12 @@ final class Group {
   private List<Held> namedBy(
       OffsetAndMetadata committed,
       TopicPartition partition,
-      Map<Long, Map<TopicPartition, Place>> read) {
+      Map<Long, Optional<Map<TopicPartition, Place>>> read) {
     var named = new ArrayList<Held>();
     for (GroupOffset.Holder holder : GroupOffset.holders(committed)) {
       Table table = lake.table(holder.id(), holder.name());
-      Map<TopicPartition, Place> all = read.computeIfAbsent(table.id(), it -> places.ofAny(table));
+      Map<TopicPartition, Place> all =
+          read.computeIfAbsent(table.id(), it -> places.ofAny(table)).orElse(Map.of());
       named.add(new Held(table, all.getOrDefault(partition, Place.none(partition))));
     }
     return named;
@@ -155,6 +174,32 @@ final class Group {
         .forEach(it -> found.get(it.place().partition()).add(it));
     found.forEach((it, held) -> places.keeper(it, held, all).ifPresent(held::add));
     return found;
+  }
+
+  /** Fails unless a table that is to get a partition's records has those that came before. */
+  void requireRecords(Held now) {
+    TopicPartition partition = now.place().partition();
+    GroupOffset own = offsets.get(partition);
+    if (own == null) {
+      return;
+    }
+    own.requireRecords(now);
+    for (Table earlier : missing.get(partition)) {
+      if (earlier.name().equals(now.table().name())
+          && now.place().next() < own.passed(earlier)
+          && Places.isUnknown(earlier)) {
+        // A backup that is older than a table has no trace of it, and nor has a purge left one.
+        own.requireRecords(new Held(earlier, now.place()));
+      }
+    }
+  }
+
+  /** Notes a place that a table has saved. */
+  void note(Held saved) {
+    GroupOffset own = offsets.get(saved.place().partition());
+    if (own != null) {
+      own.note(saved);
+    }
   }
 
   /** Notes that a table is to have a record. It must not be saved there before {@link #save}. */

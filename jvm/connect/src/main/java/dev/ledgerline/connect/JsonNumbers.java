@@ -13,12 +13,18 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.apache.kafka.connect.data.Decimal;
 import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.errors.DataException;
 
 /**
  * Finds the numbers that {@code JsonConverter} has changed. It narrows each to the type in its
  * schema. With no schema it makes a double of a fraction, and keeps the low 64 bits of an integer.
+ * It also finds the values that lack their schema's type, of which the converter makes false, null
+ * or another list.
  */
 final class JsonNumbers {
   /** No two numbers of so many digits give the same double. */
@@ -39,6 +45,9 @@ final class JsonNumbers {
   /** The doubles that have kept all of more than 15 digits. */
   private final Map<Double, BigDecimal> intact = new HashMap<>();
 
+  /** What the converter may have made of each value that lacks its schema's type. */
+  private final Map<JsonNode, Predicate<Object>> mistyped = new HashMap<>();
+
   private JsonNumbers() {}
 
   /** The number that a double was written as, if that had no more than 15 digits. */
@@ -54,7 +63,7 @@ final class JsonNumbers {
   static Object mark(Object converted, Written written, boolean isTransformed) {
     var numbers = new JsonNumbers();
     numbers.search(written);
-    return numbers.suspects.isEmpty() && numbers.intact.isEmpty()
+    return numbers.suspects.isEmpty() && numbers.intact.isEmpty() && numbers.mistyped.isEmpty()
         ? converted
         : numbers.replace(converted, isTransformed ? UNKNOWN : written.payload());
   }
@@ -71,6 +80,16 @@ final class JsonNumbers {
       case "int64" -> compare(node, node.longValue());
       case "float" -> compare(node, node.floatValue());
       case "double" -> compare(node, node.doubleValue());
+      case "boolean" -> expect(node, node.isBoolean(), Boolean.FALSE::equals);
+      case "string" -> expect(node, node.isTextual(), Objects::isNull);
+      case "bytes" -> {
+        boolean isDecimal = written.schema().path("name").asText().equals(Decimal.LOGICAL_NAME);
+        expect(node, node.isTextual() || isDecimal, Objects::isNull);
+      }
+      case "array" -> {
+        expect(node, node.isArray(), Collection.class::isInstance);
+        written.parts().forEach(this::search);
+      }
       case "" -> {
         if (node.isIntegralNumber()) {
           compare(node, node.longValue());
@@ -81,6 +100,12 @@ final class JsonNumbers {
         }
       }
       default -> written.parts().forEach(this::search);
+    }
+  }
+
+  private void expect(JsonNode written, boolean hasType, Predicate<Object> outcome) {
+    if (!hasType) {
+      mistyped.merge(written, outcome, Predicate::or);
     }
   }
 
@@ -118,6 +143,11 @@ final class JsonNumbers {
   }
 
   private Object replace(Object value, JsonNode source) {
+    for (var it : mistyped.entrySet()) {
+      if ((source.isMissingNode() || source.equals(it.getKey())) && it.getValue().test(value)) {
+        throw new DataException("a value lacks the type that the record's own schema gives it");
+      }
+    }
     if (value instanceof Struct) {
       return replace(Cells.members("a struct", value), source);
     } else if (value instanceof Map<?, ?> map) {

@@ -3,6 +3,7 @@ package dev.ledgerline.connect;
 import dev.ledgerline.CommitUnknownException;
 import dev.ledgerline.ConflictException;
 import dev.ledgerline.Lake;
+import dev.ledgerline.NotFoundException;
 import dev.ledgerline.UnavailableException;
 import java.util.Collection;
 import java.util.Collections;
@@ -106,12 +107,26 @@ public final class LakeSinkTask extends SinkTask {
   }
 
   private void take(SinkRecord record) {
-    TableBuffer buffer =
-        tables.computeIfAbsent(
-            config.table(record.topic()),
-            name -> new TableBuffer(lake, names, name, config, decoder, badRecords, watcher));
-    buffer.add(record, worker.topicId(record.originalTopic()));
-    group.expect(buffer.table(), Place.partitionOf(record), record.originalKafkaOffset());
+    String name = config.table(record.topic());
+    try {
+      TableBuffer buffer =
+          tables.computeIfAbsent(
+              name,
+              it -> new TableBuffer(lake, names, group, it, config, decoder, badRecords, watcher));
+      buffer.add(record, worker.topicId(record.originalTopic()));
+      group.expect(buffer.table(), Place.partitionOf(record), record.originalKafkaOffset());
+    } catch (NotFoundException error) {
+      throw names.missed(name, error);
+    }
+  }
+
+  private void commit(String name, Set<TopicPartition> partitions) {
+    try {
+      tables.get(name).commit(partitions);
+      names.reached(name);
+    } catch (NotFoundException error) {
+      throw names.missed(name, error);
+    }
   }
 
   /** Records that were only skipped count too, or the group would pass them a minute later. */
@@ -140,7 +155,7 @@ public final class LakeSinkTask extends SinkTask {
       throw new ConnectException("records were dropped while their table was out of reach");
     }
     try {
-      tables.values().forEach(table -> table.commit(current.keySet()));
+      tables.keySet().forEach(name -> commit(name, current.keySet()));
       return group.pass(positions.forGroup(current));
     } catch (RuntimeException error) {
       forget(current.keySet());

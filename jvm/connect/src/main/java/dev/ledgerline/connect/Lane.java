@@ -28,6 +28,9 @@ final class Lane {
   private Place saved;
   private Place reached;
   private boolean hasSkipped;
+  private SharedKeys savedKeys;
+  private SharedKeys reachedKeys;
+  private List<Change> toWrite = List.of();
 
   /** Why it has dropped a record that it had taken, and all those after that one. */
   private ConnectException failure;
@@ -37,6 +40,7 @@ final class Lane {
     this.saved = saved;
     this.badRecords = badRecords;
     reached = saved;
+    savedKeys = new SharedKeys(saved);
   }
 
   Place saved() {
@@ -105,6 +109,30 @@ final class Lane {
     failure = why;
   }
 
+  /**
+   * Finds which of its changes are to be written. It ends before a delete that it cannot follow.
+   *
+   * @param displaced the saved row that has the key of each insert
+   */
+  void followKeys(Map<Change, Map<String, Object>> displaced) {
+    reachedKeys = savedKeys.copy();
+    toWrite = new ArrayList<>();
+    for (Entry it : entries) {
+      SharedKeys.Verdict verdict = reachedKeys.follow(it.change, displaced.get(it.change));
+      if (verdict == SharedKeys.Verdict.UNKNOWN) {
+        endBefore(it, SharedKeys.refusal(it.record));
+        break;
+      } else if (verdict == SharedKeys.Verdict.WRITE) {
+        toWrite.add(it.change);
+      }
+    }
+    reached = reachedKeys.mark(reached);
+  }
+
+  Stream<Change> changesToWrite() {
+    return toWrite.stream();
+  }
+
   /** Whether it has a tombstone of whose key no record of its partition has shown the meaning. */
   boolean hasDoubtfulDeletes() {
     return entries.stream().anyMatch(this::isDoubtful);
@@ -164,6 +192,9 @@ final class Lane {
     entries.clear();
     reports.clear();
     saved = reached;
+    savedKeys = reachedKeys.copy();
+    reachedKeys = null;
+    toWrite = List.of();
     if (failure != null) {
       throw failure;
     }

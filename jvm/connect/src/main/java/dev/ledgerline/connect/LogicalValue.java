@@ -75,6 +75,25 @@ record LogicalValue(String name, Object plain) {
     };
   }
 
+  boolean isTimeOfDay() {
+    return name.endsWith("Time");
+  }
+
+  /** Whether it is a finite timestamp with no zone, and earlier than some time in UTC. */
+  boolean isTimestampBefore(Instant limit) {
+    if (!(plain instanceof Long count && name.endsWith("Timestamp"))) {
+      return false;
+    }
+    ChronoUnit unit =
+        switch (name.substring(TIME.length())) {
+          case "Timestamp" -> ChronoUnit.MILLIS;
+          case "MicroTimestamp" -> ChronoUnit.MICROS;
+          default -> ChronoUnit.NANOS;
+        };
+    Instant time = Instant.EPOCH.plus(count, unit);
+    return time.isBefore(limit) && !INFINITE.contains(time);
+  }
+
   /** Debezium marks such text as UTC. */
   private String withoutZone() {
     return ((String) plain).replaceFirst("Z$", "");

@@ -49,12 +49,12 @@ final class OldRows {
     columns.schema().getFields().stream()
         .filter(it -> it.getType() instanceof ArrowType.Struct)
         .forEach(it -> wanted.add(it.getName()));
-    List<Field> key = columns.key().stream().map(columns.schema()::findField).toList();
     try (var allocator = new RootAllocator();
-        var batch = Cells.batch(key, changes.stream().map(Change::cells), allocator);
+        var batch =
+            Cells.batch(columns.keyFields(), changes.stream().map(Change::cells), allocator);
         ArrowReader reader = view.get(batch, wanted, allocator)) {
       for (int row = 0; row < changes.size(); row++) {
-        keys.put(changes.get(row), keyOf(batch, row));
+        keys.put(changes.get(row), keyOf(columns, batch, row));
       }
       read(reader);
     } catch (IOException error) {
@@ -67,17 +67,69 @@ final class OldRows {
     while (reader.loadNextBatch()) {
       VectorSchemaRoot batch = reader.getVectorSchemaRoot();
       for (int row = 0; row < batch.getRowCount(); row++) {
-        Set<String> paths = present.computeIfAbsent(keyOf(batch, row), it -> new HashSet<>());
+        Set<String> paths =
+            present.computeIfAbsent(keyOf(columns, batch, row), it -> new HashSet<>());
         noteSaved(batch.getFieldVectors(), row, "", paths);
       }
     }
   }
 
-  private List<Object> keyOf(VectorSchemaRoot batch, int row) {
+  /** The saved row that has each change's key, if there is one, as {@link #valuesOf} gives it. */
+  static Map<Change, Map<String, Object>> of(
+      TableView view, Columns columns, List<Change> changes) {
+    var found = new IdentityHashMap<Change, Map<String, Object>>();
+    if (changes.isEmpty()) {
+      return found;
+    }
+    try (var allocator = new RootAllocator();
+        var keys =
+            Cells.batch(columns.keyFields(), changes.stream().map(Change::cells), allocator);
+        ArrowReader reader = view.get(keys, columns.names(), allocator)) {
+      var rows = new HashMap<List<Object>, Map<String, Object>>();
+      while (reader.loadNextBatch()) {
+        VectorSchemaRoot batch = reader.getVectorSchemaRoot();
+        for (int row = 0; row < batch.getRowCount(); row++) {
+          rows.put(keyOf(columns, batch, row), valuesOf(batch, row));
+        }
+      }
+      for (int row = 0; row < changes.size(); row++) {
+        found.put(changes.get(row), rows.get(keyOf(columns, keys, row)));
+      }
+      return found;
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  /** Some cells of a row, in a form that can be compared with those of a saved one. */
+  static Map<String, Object> valuesOf(Columns columns, Map<String, Object> cells) {
+    List<Field> fields =
+        columns.schema().getFields().stream()
+            .filter(it -> cells.containsKey(it.getName()))
+            .toList();
+    try (var allocator = new RootAllocator();
+        var batch = Cells.batch(fields, Stream.of(cells), allocator)) {
+      return valuesOf(batch, 0);
+    }
+  }
+
+  private static Map<String, Object> valuesOf(VectorSchemaRoot batch, int row) {
+    var values = new HashMap<String, Object>();
+    batch.getFieldVectors().forEach(it -> values.put(it.getName(), comparable(it.getObject(row))));
+    return values;
+  }
+
+  private static List<Object> keyOf(Columns columns, VectorSchemaRoot batch, int row) {
     return columns.key().stream()
-        .map(name -> batch.getVector(name).getObject(row))
-        .map(it -> it instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : it)
+        .map(it -> comparable(batch.getVector(it).getObject(row)))
         .toList();
+  }
+
+  private static Object comparable(Object value) {
+    if (value instanceof List<?> items) {
+      return items.stream().map(OldRows::comparable).toList();
+    }
+    return value instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : value;
   }
 
   /** Notes the next change and gives it back, or throws {@link DataException} if it is bad. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,6 +30,9 @@ import org.apache.kafka.connect.sink.SinkRecord;
  *   <li>{@code gps-0/same-key} is that of the first whose key was a lone value, and its row's.
  *   <li>{@code gps-0/deleted} is that of the first delete since a record's key was its row's.
  *   <li>{@code gps-0/as-text} is that of the first record whose {@link EncodedKey} was its row's.
+ *   <li>{@code gps-0/fields} has the number and a hash of the last change event's columns.
+ *   <li>{@code gps-0/shared} is the source's transaction in which {@link SharedKeys} are open.
+ *   <li>{@code gps-0/spared} is there if the last record is a delete that left another row its key.
  *   <li>{@code gps-0/start/ID} is an offset before which the connector wants no record for any
  *       table.
  *   <li>{@code gps-0/was} and the like hold all those after a change of offsets, which may fail.
@@ -52,6 +56,9 @@ record Place(TopicPartition partition, Map<String, Long> held) {
   private static final String SAME_KEY = "/same-key";
   private static final String DELETED = "/deleted";
   private static final String AS_TEXT = "/as-text";
+  private static final String FIELDS = "/fields";
+  private static final String SHARED = "/shared";
+  private static final String SPARED = "/spared";
   private static final String START = "/start";
   private static final String SET = "/set";
   private static final String WAS = "/was";
@@ -253,11 +260,14 @@ record Place(TopicPartition partition, Map<String, Long> held) {
   }
 
   /**
-   * Notes what a record shows of the partition's keys. Of a delete and a record whose key is not
-   * its row's, the later one fails.
+   * Notes what a record shows of the partition's keys and columns. Of a delete and a record whose
+   * key is not its row's, the later one fails.
    */
   Place withKeyOf(SinkRecord record, Change change) {
     var marked = new HashMap<>(held);
+    if (change.event() != null && !change.deletes()) {
+      marked.put(FIELDS, summary(change.event().fields()));
+    }
     if (change.deletes()) {
       requireRowKeys(record);
       if (change.keyForm() == KeyForm.ENCODED && !held.containsKey(AS_TEXT)) {
@@ -278,6 +288,35 @@ record Place(TopicPartition partition, Map<String, Long> held) {
         marked.putIfAbsent(AS_TEXT, record.originalKafkaOffset());
       }
     }
+    return new Place(partition, marked);
+  }
+
+  private static long summary(Set<String> fields) {
+    return (long) fields.size() << Integer.SIZE | Integer.toUnsignedLong(fields.hashCode());
+  }
+
+  /**
+   * Whether the last change event had these columns, or fewer. A column that both lack was then
+   * added to the table ahead of its source.
+   */
+  boolean hadNoOther(Set<String> fields) {
+    Long last = held.get(FIELDS);
+    return last != null && (last == summary(fields) || last >> Integer.SIZE < fields.size());
+  }
+
+  /** The source's transaction in which some key may have several rows, or null. */
+  Long sharing() {
+    return held.get(SHARED);
+  }
+
+  boolean hasJustSpared() {
+    return held.containsKey(SPARED);
+  }
+
+  Place withSharing(Long transaction, boolean hasJustSpared) {
+    var marked = new HashMap<>(held);
+    marked.compute(SHARED, (name, old) -> transaction);
+    marked.compute(SPARED, (name, old) -> hasJustSpared ? Long.valueOf(1) : null);
     return new Place(partition, marked);
   }
 

@@ -1,6 +1,7 @@
 package dev.ledgerline.connect;
 
 import dev.ledgerline.CorruptException;
+import dev.ledgerline.ExpiredException;
 import dev.ledgerline.InvalidInputException;
 import dev.ledgerline.Lake;
 import dev.ledgerline.Move;
@@ -27,12 +28,24 @@ record Places(Lake lake, SinkConfig config) {
     return Place.allOf(table.offsets(config.writer()));
   }
 
-  /** The same, or none if the table is gone or unreadable, for one that may get no more records. */
-  Map<TopicPartition, Place> ofAny(Table table) {
+  /** The same, unless the table is gone or unreadable, for one that may get no more records. */
+  Optional<Map<TopicPartition, Place>> ofAny(Table table) {
     try {
-      return of(table);
+      return Optional.of(of(table));
     } catch (NotFoundException | CorruptException | UnsupportedException unusable) {
-      return Map.of();
+      return Optional.empty();
+    }
+  }
+
+  /** Whether the lake has no trace of a table, as it has of one that is only dropped. */
+  static boolean isUnknown(Table table) {
+    try {
+      table.timeOf(0);
+      return false;
+    } catch (NotFoundException unknown) {
+      return true;
+    } catch (ExpiredException | CorruptException | UnsupportedException known) {
+      return false;
     }
   }
 

@@ -23,6 +23,8 @@ import org.apache.kafka.connect.sink.SinkTask;
 /** A connector's options. Those of {@link LakeOptions} begin with {@code lake.} too. */
 final class SinkConfig extends AbstractConfig {
   static final String TRUSTS_KEYS = "lake.trust.keys";
+  static final String TRUSTS_NAMES = "lake.trust.names";
+  static final String UNSENT = "lake.unsent.columns";
   private static final String OVERRIDE = "consumer.override.";
   private static final String PREFIX = "lake.";
   private static final String URI = "lake.uri";
@@ -67,6 +69,18 @@ final class SinkConfig extends AbstractConfig {
               ConfigDef.Importance.MEDIUM,
               "States that a tombstone's key is the table's key, where no other record shows it.")
           .define(
+              TRUSTS_NAMES,
+              ConfigDef.Type.BOOLEAN,
+              false,
+              ConfigDef.Importance.LOW,
+              "States that no table has been renamed since release 0.3 or an earlier one wrote it.")
+          .define(
+              UNSENT,
+              ConfigDef.Type.LIST,
+              List.of(),
+              ConfigDef.Importance.LOW,
+              "The columns that Debezium's events may lack. An update leaves them as they are.")
+          .define(
               WRITER,
               ConfigDef.Type.STRING,
               null,
@@ -92,6 +106,14 @@ final class SinkConfig extends AbstractConfig {
 
   boolean trustsKeys() {
     return getBoolean(TRUSTS_KEYS);
+  }
+
+  boolean trustsNames() {
+    return getBoolean(TRUSTS_NAMES);
+  }
+
+  List<String> unsentColumns() {
+    return getList(UNSENT);
   }
 
   Lake open() {

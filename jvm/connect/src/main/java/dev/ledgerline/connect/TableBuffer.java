@@ -52,9 +52,11 @@ final class TableBuffer {
 
   private final Lake lake;
   private final TableNames names;
+  private final Group group;
   private final Table table;
   private final String writer;
   private final boolean trustsKeys;
+  private final List<String> unsentColumns;
   private final Places places;
   private final Decoder decoder;
   private final BadRecords badRecords;
@@ -69,6 +71,7 @@ final class TableBuffer {
   TableBuffer(
       Lake lake,
       TableNames names,
+      Group group,
       String name,
       SinkConfig config,
       Decoder decoder,
@@ -77,6 +80,8 @@ final class TableBuffer {
     this.watcher = watcher;
     this.lake = lake;
     this.names = names;
+    this.group = group;
+    unsentColumns = config.unsentColumns();
     writer = config.writer();
     trustsKeys = config.trustsKeys();
     places = new Places(lake, config);
@@ -105,7 +110,7 @@ final class TableBuffer {
     }
     if (!place.covers(record)) {
       names.requireNoUnmarkedPredecessor(table, record, topicId);
-      lane.add(record, topicId, this::convert);
+      lane.add(record, topicId, it -> convertWhole(it, place));
     } else if (place.isOlderThan(record) && fits(record)) {
       // A stored time may leave out the bad records, so only a good one's time is a sign.
       throw place.lacks(record, topicId);
@@ -127,6 +132,7 @@ final class TableBuffer {
       places.move(Map.of(new Held(table, place), none));
       place = none;
     }
+    group.requireRecords(new Held(table, place));
     return new Lane(place, table.name(), badRecords);
   }
 
@@ -148,6 +154,26 @@ final class TableBuffer {
       refresh();
       return columns.convert(record, decoder);
     }
+  }
+
+  /** Fails for a change event that would leave a column stale or empty. */
+  private Change convertWhole(SinkRecord record, Place place) {
+    Change change = convert(record);
+    if (change.event() == null || change.deletes() || place.hadNoOther(change.event().fields())) {
+      return change;
+    }
+    List<String> lacking =
+        columns.names().stream()
+            .filter(it -> !change.cells().containsKey(it) && !change.unchanged().contains(it))
+            .filter(it -> !unsentColumns.contains(it))
+            .toList();
+    if (lacking.isEmpty()) {
+      return change;
+    } else if (areColumnsFresh) {
+      throw Debezium.lacks(record, lacking);
+    }
+    refresh();
+    return convertWhole(record, place);
   }
 
   private void refresh() {
@@ -173,9 +199,14 @@ final class TableBuffer {
   void commit(Set<TopicPartition> partitions) {
     List<Lane> due =
         partitions.stream().map(lanes::get).filter(it -> it != null && it.size() > 0).toList();
-    if (due.isEmpty()) {
-      return;
+    if (!due.isEmpty()) {
+      saveAgainstRivals(due);
+      due.forEach(Lane::committed);
     }
+    lanes.values().forEach(it -> group.note(new Held(table, it.saved())));
+  }
+
+  private void saveAgainstRivals(List<Lane> due) {
     List<Change> changes = judge(due);
     long lastRefusedAt = -1;
     for (int tries = 1; ; tries++) {
@@ -204,7 +235,6 @@ final class TableBuffer {
         }
       }
     }
-    due.forEach(Lane::committed);
   }
 
   /** The changes of those records that the table can take as it is now. */
@@ -212,15 +242,26 @@ final class TableBuffer {
     refresh();
     convertAgain(due);
     settleDoubtfulDeletes(due);
-    if (changesOf(due).stream().anyMatch(OldRows::areNeededBy)) {
+    Map<Change, Map<String, Object>> displaced = Map.of();
+    boolean needsOldRows = changesOf(due).stream().anyMatch(OldRows::areNeededBy);
+    if (needsOldRows || changesOf(due).stream().anyMatch(SharedKeys::mayShare)) {
       try (TableView view = table.latest()) {
         use(view.destination());
         oldRowsVersion = view.version();
-        var old = new OldRows(view, columns, convertAgain(due));
-        due.forEach(lane -> lane.revise((record, change) -> old.follow(change)));
+        List<Change> changes = convertAgain(due);
+        if (needsOldRows) {
+          var old = new OldRows(view, columns, changes);
+          due.forEach(lane -> lane.revise((record, change) -> old.follow(change)));
+        }
+        displaced =
+            OldRows.of(
+                view, columns, changesOf(due).stream().filter(SharedKeys::mayShare).toList());
       }
     }
-    return changesOf(due);
+    for (Lane lane : due) {
+      lane.followKeys(displaced);
+    }
+    return due.stream().flatMap(Lane::changesToWrite).toList();
   }
 
   /**

@@ -64,28 +64,34 @@ final class TableNames {
           record,
           ("an earlier release took the table \"%s\" up to offset %s, perhaps under the name"
                   + " \"%s\". %sthe partition's offset to %2$s to skip those records, or to %s to"
-                  + " write them all. Or give the table its name back")
+                  + " write them all. Or give the table its name back. If no table was renamed,"
+                  + " set %s to true, and each gets only what it lacks")
               .formatted(
                   other.table().name(),
                   other.place().next(),
                   table.name(),
                   Place.HOW_TO_SET,
-                  record.originalKafkaOffset()));
+                  record.originalKafkaOffset(),
+                  SinkConfig.TRUSTS_NAMES));
     }
   }
 
   Table find(String name) {
-    try {
-      Table table = lake.table(name);
-      found.add(name);
-      missedAtNanos.remove(name);
-      return table;
-    } catch (NotFoundException error) {
-      long since = missedAtNanos.computeIfAbsent(name, it -> System.nanoTime());
-      if (!found.contains(name) || System.nanoTime() - since > LONGEST_GAP.toNanos()) {
-        throw error;
-      }
-      throw new TableBuffer.ReadAgainException("no table has the name \"" + name + "\" now", error);
-    }
+    Table table = lake.table(name);
+    found.add(name);
+    return table;
+  }
+
+  /** What to throw when any step finds that the table of a name is gone. */
+  RuntimeException missed(String name, NotFoundException error) {
+    long since = missedAtNanos.computeIfAbsent(name, it -> System.nanoTime());
+    return found.contains(name) && System.nanoTime() - since <= LONGEST_GAP.toNanos()
+        ? new TableBuffer.ReadAgainException("no table has the name \"" + name + "\" now", error)
+        : error;
+  }
+
+  /** Ends the wait for a name, whose table has all the records in hand. */
+  void reached(String name) {
+    missedAtNanos.remove(name);
   }
 }

@@ -2,6 +2,7 @@ package dev.ledgerline.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.Alteration;
 import dev.ledgerline.Examples;
 import dev.ledgerline.Fixtures;
 import java.io.StringReader;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The two connectors of the manual, between a real PostgreSQL and a lake. */
@@ -253,7 +255,18 @@ class DebeziumTest extends WithWorker {
 
   /** Starts both connectors, and waits for the snapshot. */
   private void mirror(Map<String, String> ofSource, Map<String, String> ofSink) throws Exception {
+    startSink(ofSink);
+    insert("first", it -> "null");
+    startSource(ofSource);
+    awaitRow("first");
+  }
+
+  private void startSink(Map<String, String> ofSink) throws Exception {
     createTopic("corvid.public." + name, partitions);
+    putSink(ofSink);
+  }
+
+  private void putSink(Map<String, String> ofSink) throws Exception {
     var sink = example(2);
     sink.putAll(
         Map.of(
@@ -265,9 +278,6 @@ class DebeziumTest extends WithWorker {
             "corvid[.]public[.]" + name));
     sink.putAll(ofSink);
     rest("PUT", "config", sink);
-    insert("first", it -> "null");
-    startSource(ofSource);
-    awaitRow("first");
   }
 
   private void startSource(Map<String, String> more) throws Exception {
@@ -431,6 +441,101 @@ class DebeziumTest extends WithWorker {
     sql("update $ set c0 = 3 where id = 'long'");
     assertThat(awaitFailure()).contains("the null in \"c1\"", "REPLICA IDENTITY FULL");
     assertThat(Fixtures.rows(lake.table(name))).anyMatch(it -> it.startsWith("long 2 [0."));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void keysThatShiftUnderDeferrableConstraintsKeepTheirRows(int count) throws Exception {
+    partitions = count;
+    createTables(USUAL);
+    sql("alter table $ drop constraint $_pkey, add primary key (id) deferrable");
+    sql("alter table $ replica identity full");
+    for (int n = 0; n < 9; n++) {
+      insert(String.valueOf(n), n % 2 == 0 ? Column::first : Column::second);
+    }
+    sql("update $ set c1 = id::int");
+    mirror(Map.of(), Map.of("consumer.override.max.poll.records", "2"));
+    for (String key : List.of("id::int + 1", "10 - id::int", "id::int * 4 % 11")) {
+      sql("update $ set id = %s where id <> 'first'".formatted(key));
+      Set<String> due = Set.copyOf(sourceRows());
+      Fixtures.await(
+          "the source's rows",
+          () -> {
+            assertThat(task().path("trace").asText()).isEmpty();
+            return due.equals(Set.copyOf(Fixtures.rows(lake.table(name))));
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void generatedColumnsStopTheTask(boolean hasSnapshot) throws Exception {
+    String generated = "integer generated always as (c0 * 10) stored";
+    createTables(
+        List.of(LONG_VALUES.get(0), new Column(generated, Fixtures.LONG, "@", null, null)));
+    sql("alter table $ replica identity full");
+    sql("insert into $ values ('first', 1)");
+    startSink(Map.of("errors.tolerance", "all"));
+    startSource(Map.of("snapshot.mode", hasSnapshot ? "initial" : "no_data"));
+    Fixtures.await(
+        "the task to fail",
+        () -> {
+          sql("update $ set c0 = 5 where " + (!hasSnapshot || !ids(name).isEmpty()));
+          return task().has("trace");
+        });
+    assertThat(awaitFailure()).contains("lacks the columns [c1]", "generated");
+    assertThat(Fixtures.rows(lake.table(name))).isSubsetOf("first 1 10");
+
+    stop();
+    lake.table(name).alter(List.of(Alteration.dropColumn("c1")));
+    columns = columns.subList(0, 1);
+    rest("PUT", "resume", null);
+    assertSameRows();
+  }
+
+  @Test
+  void columnsMayBeAddedAheadOfTheSourceButNotOutliveIt() throws Exception {
+    createTables(LONG_VALUES.subList(0, 1));
+    mirror(Map.of(), Map.of());
+    for (String column : List.of("c1", "c2")) {
+      lake.table(name).alter(List.of(Alteration.addColumn(Field.nullable(column, Fixtures.LONG))));
+    }
+    for (String column : List.of("c1", "c2")) {
+      sql("update $ set c0 = 2; alter table $ add %s int; update $ set %1$s = 3".formatted(column));
+    }
+    columns = List.of(columns.get(0), columns.get(0), columns.get(0));
+    assertSameRows();
+    sql("alter table $ drop c2; insert into $ values ('last', 4, 5)");
+    assertThat(awaitFailure()).contains("lacks the columns [c2]", "lake.unsent.columns");
+    stop();
+    putSink(Map.of("lake.unsent.columns", "c2"));
+    rest("PUT", "resume", null);
+    awaitRow("last");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "integer[] | {{1,2},{3,4}}       | false | several dimensions",
+        "time[]    | {10:00:00.123456}   | false | microseconds",
+        "timestamp | 1500-03-01 10:00:00 | true  | before 1583"
+      })
+  void valuesThatDebeziumChangesAreBad(String type, String value, boolean isRead, String why)
+      throws Exception {
+    var fields = Map.of("integer[]", listOf(Fixtures.LONG), "time[]", listOf(TIME));
+    Field field = fields.getOrDefault(type, Field.nullable("c", NAIVE));
+    createTables(List.of(new Column(type, field, "@", "'" + value + "'", null)));
+    if (isRead) {
+      insert("changed", Column::first);
+      startSink(Map.of());
+      startSource(Map.of());
+    } else {
+      mirror(Map.of(), Map.of());
+      insert("changed", Column::first);
+    }
+    assertThat(awaitFailure()).contains("Debezium may have changed \"c0\"", why);
+    assertThat(ids(name)).doesNotContain("changed");
   }
 
   /** These faults are Debezium's, and no sink can tell their records from sound ones. */

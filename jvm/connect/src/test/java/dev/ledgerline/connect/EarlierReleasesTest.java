@@ -14,8 +14,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Connectors that go on from what releases 0.2 and 0.3 stored. The topic has the records 0 to 4,
- * and the table has no rows, so its rows are those that this release has written.
+ * Connectors that go on from what releases 0.2 to 0.4 stored. The topic has the records 0 to 4, and
+ * the table has no rows, so its rows are those that this release has written.
  */
 class EarlierReleasesTest extends WithWorker {
   private final long now = System.currentTimeMillis();
@@ -61,6 +61,8 @@ class EarlierReleasesTest extends WithWorker {
     "0.3 started in an outage, ,                                  2, tentative, 2 3 4",
     "0.3 has an earlier start, P/start/ID=1,                      4, tentative, 1 2 3 4",
     "0.3 has earlier records,  P=2 P/time/ID=T,                   4, tentative, 2 3 4",
+    "0.4 stopped,              P=3 P/time/ID=T,                   3, all,       3 4",
+    "0.4 crashed,              P=3 P/time/ID=T,                   1, all,       3 4",
     "0.3 set its offset,       P/was=3 P/was/time/ID=T P/set=1,   1, '',        1 2 3 4",
     "0.3 has only that offset, P/was=3 P/was/time/ID=T P/set=4,    ,   ,        4",
     "0.3 failed to set it,     P/was=3 P/was/time/ID=T P/set=0,   1, names,     3 4",
@@ -73,7 +75,7 @@ class EarlierReleasesTest extends WithWorker {
       store(offsets);
     }
     if (inGroup != null) {
-      setGroup(inGroup, metadata.equals("names") ? naming() : metadata);
+      setGroup(inGroup, metadata.replace("all", "all names").replace("names", naming()));
     }
     connect(Map.of());
     drain();
@@ -141,6 +143,22 @@ class EarlierReleasesTest extends WithWorker {
     connect(route(name));
     drain();
     assertThat(ids(name)).isEqualTo("3 4");
+  }
+
+  @Test
+  void crashesBetweenTwoRoutesLoseAndDoubleNothingOnceNamesAreTrusted() throws Exception {
+    store("P=5 P/time=T");
+    setGroup(1, "");
+    lake.createTable("behind", Fixtures.PAIRS);
+    var settings = new HashMap<>(route("behind"));
+    connect(settings);
+    assertThat(awaitFailure()).contains("set lake.trust.names to true");
+    stop();
+    settings.put("lake.trust.names", "true");
+    connect(settings);
+    resume();
+    assertThat(List.of(ids(name), ids("behind"))).containsExactly("", "1 2 3 4");
+    assertThat(lake.table(name).offsets("connect/" + name)).containsEntry(name + "-0", 5L);
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.FieldType;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
@@ -154,6 +155,31 @@ class RecordsTest extends WithWorker {
         envelope("f", "float", "1234567.89"));
     assertThat(Fixtures.rows(table))
         .containsExactlyInAnyOrder("7.00000000 null", "19.99000000 null", "null 1234567.875");
+  }
+
+  @Test
+  void valuesThatLackTheTypeOfTheirSchemaAreBad() throws Exception {
+    var fields =
+        List.of(
+            Field.nullable("b", new ArrowType.Bool()),
+            Field.nullable("s", new ArrowType.Utf8()),
+            Field.nullable("y", new ArrowType.Binary()),
+            new Field(
+                "l",
+                FieldType.nullable(new ArrowType.List()),
+                List.of(Field.nullable("item", Fixtures.LONG))));
+    final Table table = lake.createTable(name, new Schema(fields));
+    connect(Map.of("errors.tolerance", "all", "value.converter.schemas.enable", "true"));
+    send(
+        envelope("b", "boolean", "'true'"),
+        envelope("b", "boolean", "1"),
+        envelope("s", "string', 'optional': true, 'doc': '", "10115"),
+        envelope("y", "bytes', 'optional': true, 'doc': '", "7"),
+        envelope("l", "array', 'items': {'type': 'int64'}, 'doc': '", "7"),
+        envelope("b", "boolean", "false"),
+        envelope("s", "string", "'10115'"));
+    assertThat(Fixtures.rows(table))
+        .containsExactlyInAnyOrder("false null null null", "null 10115 null null");
   }
 
   @Test

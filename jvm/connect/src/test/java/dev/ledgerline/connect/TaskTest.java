@@ -153,6 +153,27 @@ class TaskTest {
     assertThat(Fixtures.rows(table)).containsExactly("0 0", "0 1", "1 0", "2 0", "3 0");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"BEFORE_WRITE", "BEFORE_COMMIT"})
+  void dropsThatMeetCommitsAreWaitedOut(Step moment) {
+    lake.createTable("t", Fixtures.PAIRS);
+    LakeSinkTask task = task(false);
+    watcher =
+        step -> {
+          if (step == moment) {
+            lake.dropTable("t");
+          }
+        };
+    task.put(events(FIRST, 0, 2));
+    assertThatThrownBy(() -> commit(task, FIRST))
+        .isInstanceOf(TableBuffer.ReadAgainException.class);
+    watcher = step -> {};
+    Table next = lake.createTable("t", Fixtures.PAIRS);
+    task.put(events(FIRST, 0, 2));
+    commit(task, FIRST);
+    assertThat(Fixtures.rows(next)).containsExactly("0 0", "1 0");
+  }
+
   @Test
   void recordsThatMeetAnOutageAreNotAcknowledged() throws Exception {
     try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
