@@ -86,12 +86,12 @@ record Columns(Schema schema, List<String> key) {
       given.computeIfAbsent(column, it -> fromKey(recordKey, it));
     }
     var cells = Cells.convertMembers(schema.getFields(), given, true);
-    boolean hasOtherKey = recordKey != null && !names(recordKey, cells);
+    boolean hasOtherKey = recordKey != null && !isKeyOf(recordKey, cells);
     return new Change(this, cells, false, unchanged, hasOtherKey, KeyForm.of(recordKey), event);
   }
 
   /** Whether a tombstone with this key would delete this row. */
-  private boolean names(Object recordKey, Map<String, Object> row) {
+  private boolean isKeyOf(Object recordKey, Map<String, Object> row) {
     try {
       return row.entrySet().containsAll(keyCells(recordKey).entrySet());
     } catch (DataException unreadable) {

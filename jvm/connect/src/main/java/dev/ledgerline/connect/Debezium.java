@@ -121,8 +121,8 @@ final class Debezium {
         record,
         ("the event lacks the columns %s, which would be left stale or null. PostgreSQL sends no"
                 + " changes of a generated column, and Debezium none of a composite type. Drop such"
-                + " a column from the table, and name it in the source's column.exclude.list. If the"
-                + " source had no such column at this event, name it in %s")
+                + " a column from the table, and name it in the source's column.exclude.list. If"
+                + " the source had no such column at this event, name it in %s")
             .formatted(columns, SinkConfig.UNSENT));
   }
 

@@ -110,11 +110,11 @@ final class GroupOffset {
     long passed = passed(now.table());
     if (now.place().next() < passed) {
       throw new ConnectException(
-          ("the table \"%s\" had %s up to offset %s, and now has it only up to %s, as after a return"
-                  + " to a backup, a repair, a restore or a reset of the writer. To write the"
-                  + " records that it lacks, stop the connector and delete its consumer group: each"
-                  + " table then skips what it has. Or go on without them. %sthe partition's offset"
-                  + " to %s for that")
+          ("the table \"%s\" had %s up to offset %s, and now has it only up to %s, as after a"
+                  + " return to a backup, a repair, a restore or a reset of the writer. To write"
+                  + " the records that it lacks, stop the connector and delete its consumer group:"
+                  + " each table then skips what it has. Or go on without them. %sthe partition's"
+                  + " offset to %s for that")
               .formatted(
                   now.table().name(),
                   now.place().partition(),

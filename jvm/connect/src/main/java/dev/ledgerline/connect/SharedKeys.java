@@ -177,8 +177,8 @@ final class SharedKeys {
         record,
         ("it is not known whether this delete leaves its key a row, since its transaction has"
                 + " inserted a key that had one. The source's primary key is deferrable, or these"
-                + " events have come twice. If it is deferrable, load the table from a new snapshot."
-                + " If not: %sthe partition's offset to %s to go on")
+                + " events have come twice. If it is deferrable, load the table from a new"
+                + " snapshot. If not: %sthe partition's offset to %s to go on")
             .formatted(Place.HOW_TO_SET, record.originalKafkaOffset()));
   }
 }

@@ -113,6 +113,23 @@ class RecoveryTest extends WithWorker {
   }
 
   @Test
+  void restoresStopTheTaskUntilItsRecordsAreWrittenAgain() throws Exception {
+    write(Map.of(), 0, 1);
+    final long version = lake.table(name).version();
+    send(2);
+    drain();
+    Servers.command("restore", name, "--version", "" + version, "--lake", folder.toString());
+    send(3);
+    assertThat(awaitFailure()).contains("restore", "ledgerline resume");
+    stop();
+    Servers.command("resume", name, "--lake", folder.toString());
+    assertRefused("up to offset 3, and now has it only up to 2");
+    deleteGroup();
+    resume();
+    assertThat(ids(name)).isEqualTo("0 1 2 3");
+  }
+
+  @Test
   void tablesThatGoBackUnderRunningTasksStopThem() throws Exception {
     write(Map.of(), 0, 1, 2);
     try (var transaction = lake.transaction()) {
