@@ -12,6 +12,7 @@ use crate::adoption::Adopted;
 use crate::conflict::ahead::Omitted;
 use crate::layout::{self, Area};
 use crate::note::{Author, Note};
+use crate::stopped::{Restoring, Resume};
 use crate::{
     Attached, Bounds, ByKey, Definition, FileId, FileName, Filter, Guard, IdSet, KeySet, LeftOut,
     List, Offsets, Position, Premise, RequestId, RowId, Scope, SetEdit, SupersededAt, Table,
@@ -259,6 +260,12 @@ pub struct Change {
     /// The named writer whose last batch it has the table forget (R24).
     #[serde(skip_serializing_if = "Option::is_none")]
     pub resets: Option<String>,
+    /// In a restore, unless a release up to 0.4.0 made it (R25).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restoring: Option<Arc<Restoring>>,
+    /// Lets the jobs that a restore has stopped go on (R25).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub resumes: Option<Resume>,
     /// Who made it, by their own account.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub by: Option<Author>,
@@ -310,6 +317,10 @@ pub struct Change {
     /// rows can change what it read.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_row_by_row: bool,
+    /// In a request: it may have to stay ahead of the commits that it has missed. So it is refused by
+    /// one whose conditions might have met its rows, even if that changed none.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub minds_conditions: bool,
     /// In a request: it is refused unless this is true of the table's definition.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub premise: Option<Arc<Premise>>,

@@ -163,8 +163,11 @@ impl Change {
             was_by_key: _,
             lock: _,
             is_row_by_row: _,
+            minds_conditions: _,
             premise: _,
             resets: _,
+            restoring: _,
+            resumes: _,
         } = self;
         // In the order in which they take effect.
         let sets = [
