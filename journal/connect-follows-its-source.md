@@ -14,7 +14,7 @@ After a return to a backup, a repair or a restore, the consumer group is ahead o
 | **Keep each table's own offset in the group, and fail if the table is behind it** | |
 
 The remedy is to delete the group, since each table then skips what it has. Setting an offset would double rows in a partition's other tables.
-A backup that is older than the table has no trace of it. A dropped table does leave one until it is purged, so its successor goes on as before.
+A backup that is older than the table has no trace of it. A dropped table does leave one until it is purged, so its successor goes on as before. The first attempt expected an error for an unknown id, but its log reads as an empty one, so the test is whether it has reached version 1.
 Release 0.4.0 reads the longer metadata, since its pattern passes over the number. Its own metadata has no such number, and is believed as before.
 
 ## Keys that two rows share
@@ -56,7 +56,7 @@ The manual's example jobs and the module's earlier tests meet none of them.
 
 ## What is left
 
-- If Debezium resumes in the middle of a transaction that shifted keys, after it had sent later ones, a delete can come again without its insert. It then takes the row. This is from reading.
-- A generated column that is added later, to the lake first, stays null. Its events are those of a source that has yet to add it.
+- If Debezium resumes in the middle of a transaction that shifted keys, a delete can come again without its insert. It then takes the row, and the task fails only if the shift goes on after it. `deletesThatComeAgainWithoutTheirInsertsSpareTheRow` is expected to fail.
+- A generated column that is added later, to the lake first, stays null. Its events are those of a source that has yet to add it. `generatedColumnsThatAreAddedLaterAreFollowed` is expected to fail.
 - Unwrapped records have no operation, transaction or old row, so none of the rules for events applies to them.
 - A compacted topic may lose the insert and keep the tombstone.

@@ -37,14 +37,16 @@ record Places(Lake lake, SinkConfig config) {
     }
   }
 
-  /** Whether the lake has no trace of a table, as it has of one that is only dropped. */
+  /**
+   * Whether the lake has no trace of any write to a table. One that is only dropped leaves some.
+   */
   static boolean isUnknown(Table table) {
     try {
-      table.timeOf(0);
+      table.checkPlace(1, null);
       return false;
-    } catch (NotFoundException unknown) {
+    } catch (ExpiredException | NotFoundException unknown) {
       return true;
-    } catch (ExpiredException | CorruptException | UnsupportedException known) {
+    } catch (CorruptException | UnsupportedException known) {
       return false;
     }
   }

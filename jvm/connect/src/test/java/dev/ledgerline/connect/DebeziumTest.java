@@ -1,6 +1,7 @@
 package dev.ledgerline.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.Alteration;
 import dev.ledgerline.Examples;
@@ -491,6 +492,19 @@ class DebeziumTest extends WithWorker {
     columns = columns.subList(0, 1);
     rest("PUT", "resume", null);
     assertSameRows();
+  }
+
+  /** An expected failure. Today the column is null, since no event shows that the source has it. */
+  @Test
+  void generatedColumnsThatAreAddedLaterAreFollowed() throws Exception {
+    createTables(LONG_VALUES.subList(0, 1));
+    mirror(Map.of(), Map.of());
+    lake.table(name).alter(List.of(Alteration.addColumn(Field.nullable("c1", Fixtures.LONG))));
+    sql("alter table $ add c1 int generated always as (c0 * 10) stored");
+    sql("insert into $ values ('last', 5)");
+    awaitRow("last");
+    assertThatThrownBy(() -> assertThat(Fixtures.rows(lake.table(name))).contains("last 5 50"))
+        .hasMessageContaining("last 5 null");
   }
 
   @Test

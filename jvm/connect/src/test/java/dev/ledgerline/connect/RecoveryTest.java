@@ -67,8 +67,9 @@ class RecoveryTest extends WithWorker {
     send(2, 3);
     drain();
     goBack(settings);
-    assertRefused("up to offset 4, and now has it only up to 2");
+    // Connect reports a failed start only when its poll ends.
     send(4);
+    assertRefused("up to offset 4, and now has it only up to 2");
     if (skips) {
       setOffset(name, 4L);
     } else {

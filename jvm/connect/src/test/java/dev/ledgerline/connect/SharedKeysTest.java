@@ -1,6 +1,7 @@
 package dev.ledgerline.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Lake;
@@ -16,6 +17,7 @@ import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -117,6 +119,17 @@ class SharedKeysTest {
         assertThat(outcome).as("with a commit at each step: %s", commitsEach).isEqualTo(expected);
         lake.dropTable("t");
       }
+    }
+  }
+
+  /** An expected failure. Today the table is empty. */
+  @Test
+  void deletesThatComeAgainWithoutTheirInsertsSpareTheRow() {
+    try (Lake lake = Lake.open(folder.toString(), Fixtures.CREATE)) {
+      lake.createTable("t", Fixtures.PAIRS, Fixtures.KEYED);
+      run("c5 ; c6 d5 x restart d5 x", true);
+      assertThatThrownBy(() -> assertThat(Fixtures.rows(lake.table("t"))).containsExactly("1 6"))
+          .hasMessageContaining("[]");
     }
   }
 
