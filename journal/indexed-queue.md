@@ -29,6 +29,16 @@ This is the mean time to admit and replay one append, while a queue is built to 
 
 The figure falls with the length only because other tests shared the first milliseconds.
 
+On real processes, the test that found the bug offers 1,960 commits a second on twelve cores, with a tenth of them transactions, and four times that from second 12 to 20. These are three alternate runs, with the store in memory, of `fa67e32f` and of `34ecbdd1`. The host withheld 32 to 120 s of processor time in each.
+
+| | Before | After |
+|---|---|---|
+| Runs that recovered | 0 of 3 | 3 of 3, by second 36 |
+| Saved a second, from second 24 to 33 | 1,130 to 3,310 | 3,770 to 4,870 |
+| Saved in all, of 152,844 | 103,166, 114,552 and 117,150 | All |
+
+The later commit also has [long reports](bugs/long-reports-were-refused.md), which this load of appends does not make. The bound's own gain was not separated from the index's.
+
 ## The bound
 
 Every checkpoint stores the queue, so it still needs one. The first idea was to bound all writes. That deadlocks: two full queues can each wait for a transaction whose other part the other queue keeps out. So parts always get in, and their coordinator's window bounds them.

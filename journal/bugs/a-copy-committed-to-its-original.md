@@ -6,7 +6,7 @@
 
 **Cause.** The copy's roster lists the original's relays, with nonces that are still good. A voucher is judged at the relay's own store, and the caller never checked that this was its store too.
 
-**Fix.** The roster has the date that the store gave the lake's first object. A process gets that object once, and leaves the relays alone if the dates differ. A relay that starts in the copy begins an empty roster.
+**Fix.** The roster has the date that the store gave the lake's first object. A process gets that object once, and leaves the relays alone if the dates differ. A relay that starts in the copy begins an empty roster, and one that finds a lake of 0.1.0 with no marker writes it.
 
 | Other option | Why not |
 |---|---|
@@ -16,6 +16,6 @@
 The get runs beside the lookup of the name and the proof of rights, which takes a put. Only a commit and the use of a head wait for it.
 A replica that keeps its objects' dates still passes for its original, as it does for a backup.
 
-**Test.** `test_a_copy_neither_commits_to_its_original_nor_reads_it`.
+**Test.** `test_a_copy_neither_commits_to_its_original_nor_reads_it`. Simulated lakes have no marker, so their counts of requests lack this get.
 
 **Cost.** One more get for each process that finds a relay, or two in a lake that began as a backup.

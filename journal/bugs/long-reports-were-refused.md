@@ -16,6 +16,8 @@ A higher limit alone was the simplest option, and halved the reads' median in th
 
 Readers still go to the bucket while 16,384 files wait for the checkpoint that they have set off, and if checkpoints fail until 8 million keys wait.
 
+At 350,000 keys a second on twelve cores, in three alternate runs of `fa67e32f` and `34ecbdd1`, a read's median went from 519, 360 and 339 ms to 184, 168 and 162. What it fetched from the bucket fell to 1.2 MB, from between 12.8 and 19.9. The three parts were not timed apart.
+
 **Test.** `a_report_of_any_length_comes_from_the_relay` and `many_keys_call_for_a_checkpoint_however_few_their_segments`.
 
 **Cost.** Such a table is checkpointed up to several times a second. A relay keeps up to 256 MiB of sections for a minute, and a reader 32 MiB, or one longer report.

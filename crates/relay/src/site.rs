@@ -85,6 +85,14 @@ impl Relays {
         if !self.objects.bucket().is_remote() {
             return Ok(None);
         }
-        self.site.get(&self.objects, listed).await
+        match self.site.get(&self.objects, listed).await? {
+            // Release 0.1.0 wrote no marker.
+            None if self.objects.requires_lake() => {
+                self.objects.mark_lake().await?;
+                *self.site.found.lock() = None;
+                self.site.get(&self.objects, listed).await
+            }
+            site => Ok(site),
+        }
     }
 }

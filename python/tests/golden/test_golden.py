@@ -7,10 +7,21 @@ import subprocess
 
 import ledgerline as ll
 import pytest
-from conftest import command, rows, run_json, wait_until
+from conftest import Server, command, rows, run_json, wait_until
 from engines import Catalog
 
-from golden import GOLDEN, IMPORTS, URI, lines, objects_of, put_back, transcript, transcript_of_pins
+from golden import (
+    GOLDEN,
+    IMPORTS,
+    PREFIX,
+    URI,
+    lines,
+    objects_of,
+    put_back,
+    store,
+    transcript,
+    transcript_of_pins,
+)
 
 FILES = objects_of("0.1.0")
 
@@ -104,3 +115,12 @@ def test_the_small_lake_can_be_written_to_and_cleaned_in_a_folder(folder):
     ll.open(folder).upgrade()
     ll.open(folder).vacuum(trust_clock=True)
     write_and_clean(ll.open(folder))
+
+
+def test_a_relay_gives_the_released_lake_a_marker_to_tell_it_from_its_copies(released):
+    released.upgrade()
+    assert not store().get_file_info(f"{PREFIX}/lake/lake/marker").is_file
+    with Server("--lake", URI, "relay", "--listen", "127.0.0.1:0") as relay:
+        relay.wait_until_healthy()
+        ll.open(URI, via="relay").table("trimmed").append(rows(9))
+    assert store().get_file_info(f"{PREFIX}/lake/lake/marker").is_file

@@ -31,6 +31,11 @@ impl Objects {
         Self { presence: Some(Arc::new(Presence { uri, may_create, is_found, looking })), ..self }
     }
 
+    /// Whether it is the handle of a whole lake, and not of bare logs.
+    pub fn requires_lake(&self) -> bool {
+        self.presence.is_some()
+    }
+
     /// Finds the lake or starts it, as [`Self::requiring_lake`] asked. Free once it has been seen.
     pub async fn require_lake(&self) -> Result<()> {
         let unseen = || self.presence.as_ref().filter(|it| !it.is_found.load(Ordering::Relaxed));
