@@ -204,7 +204,10 @@ impl Wanted {
             if self.before.is_none() {
                 return lake.transaction_of(views, Isolation::default()).await;
             }
-            // Its keys have changed, so its commit must find that its sources have not.
+            // Its keys have changed, so its sources must not have, now or at its commit.
+            if let Some(conflict) = lake.first_outdated(first, &self.sql_views()).await? {
+                return Err(conflict.not_redone(NotRedone::SourceChanged));
+            }
             let within = lake.transaction_of(views, Isolation::Serializable).await?;
             self.sql_views().iter().for_each(|view| _ = within.keep_view(view));
             return Ok(within);
