@@ -4,6 +4,7 @@ A document's `python` blocks share one namespace, and its `console` blocks' `$` 
 in order and in one empty folder. Put `<!-- not run -->` on the line before a block to leave it out.
 """
 
+import ast
 import dataclasses
 import os
 import re
@@ -20,6 +21,8 @@ FOLDERS = (".", "docs", "spec", "internals", "journal", "journal/*")
 PATTERNS = [*(f"{folder}/*.md" for folder in FOLDERS), "*/README.md", "testing/*/README.md"]
 PATHS = {path for pattern in PATTERNS for path in ROOT.glob(pattern)}
 DOCUMENTS = {str(path.relative_to(ROOT)): path.read_text() for path in sorted(PATHS)}
+ISSUES = DOCUMENTS["README.md"].split("\n## Known issues\n")[1].split("\n## ")[0]
+LIMITS = DOCUMENTS["docs/known-issues.md"]
 
 
 @pytest.mark.parametrize("name", [name for name, text in DOCUMENTS.items() if BLOCK.search(text)])
@@ -81,9 +84,50 @@ def test_every_bug_is_indexed_and_every_open_one_is_a_known_issue():
     bugs = {name: text for name, text in DOCUMENTS.items() if name.startswith("journal/bugs/")}
     indexed = re.findall(r"\]\((.*?)\)", bugs.pop("journal/bugs/README.md"))
     assert {f"journal/bugs/{name}" for name in indexed} == set(bugs)
-    issues = DOCUMENTS["docs/known-issues.md"]
-    known = set(re.findall(r"\]\(\.\./(.*?)\)", issues)) & set(bugs)
-    assert known == {name for name, text in bugs.items() if "\n**Open.**" in text}
+    known = set(re.findall(r"\]\((.*?)\)", ISSUES))
+    assert known & set(bugs) == {name for name, text in bugs.items() if "\n**Open.**" in text}
+    assert "journal/bugs/" not in LIMITS
+    limits = re.findall(r"\]\((.*?)\) \| An open bug", DOCUMENTS["journal/limits/README.md"])
+    assert limits and {f"journal/limits/{name}" for name in limits} <= known
+
+
+def test_every_known_issue_says_what_shows_it():
+    lines = re.findall(r"^- .*", ISSUES, re.M)
+    ending = re.compile(r"( \[(Test|Benchmark `[\w-]+`)\]\([^)]+\)\.| No test\.)$")
+    assert lines and [line for line in lines if not ending.search(line)] == []
+
+
+def expected_failures():
+    """The file and the name of each, and whether it expects only that valid SQL is refused."""
+    for path in ROOT.glob("python/tests/**/test_*.py"):
+        if not re.search(r"xfail|known|refused", text := path.read_text()):
+            continue
+        marks = ["xfail", r"known\(", *re.findall(r"^(\w+) = pytest.mark.xfail", text, re.M)]
+        for test in ast.parse(text).body:
+            decorators = " ".join(map(ast.unparse, getattr(test, "decorator_list", [])))
+            if re.search(rf"\b({'|'.join(marks)})", decorators):
+                yield path, test.name, False
+            elif "from refusals import" in text and re.search(r"\brefused(_case)?\(", decorators):
+                yield path, test.name, True
+    for pattern, places in {
+        r"#\[should_panic.*\n(?:#.*\n)*(?:async )?fn (\w+)": ["crates/**/*.rs", "testing/**/*.rs"],
+        r"@Test\s+void (\w+)": ["jvm/*/src/test/**/KnownIssuesTest.java"],
+    }.items():
+        for path in (path for place in places for path in ROOT.glob(place)):
+            yield from ((path, name, False) for name in re.findall(pattern, path.read_text()))
+
+
+def test_the_known_issues_name_the_tests_that_are_expected_to_fail_and_no_others():
+    def named(text, folder):
+        links = re.findall(r'\[Test\]\((\S+) "(\w+)"\)', text)
+        return {((ROOT / folder / path).resolve(), name) for path, name in links}
+
+    ours, others = named(ISSUES, "."), named(LIMITS, "docs")
+    tests = {(path.resolve(), name): is_sql for path, name, is_sql in expected_failures()}
+    assert ours and ours & others == set()
+    assert (ours | others) - set(tests) == set()
+    # One line stands for all the SQL that is refused.
+    assert {test for test, is_sql in tests.items() if not is_sql} - ours - others == set()
 
 
 def test_the_tests_that_the_threat_model_names_exist():

@@ -1,4 +1,4 @@
-"""docs/known-issues.md. Each test asserts the right behaviour, and is expected to fail."""
+"""The README's known issues. Each test asserts the right behaviour, and is expected to fail."""
 
 import contextlib
 import subprocess
