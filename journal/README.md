@@ -193,3 +193,12 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [connects-start.md](connects-start.md): why Connect's start is a setting, and what a task does when its group is gone.
 - [connect-and-debezium.md](connect-and-debezium.md): how Connect follows a database's changes, and what a real Debezium showed.
 - [spark-extension.md](spark-extension.md): an extension for Spark.
+- [all-that-a-write-has-read.md](all-that-a-write-has-read.md): a statement's tables, views and names are all conditions of its commit.
+- [binding-views.md](binding-views.md): holding a view to what its names meant.
+- [stopped-jobs.md](stopped-jobs.md): what a restore does to the places of jobs.
+- [spark-driver-reads.md](spark-driver-reads.md): what has reached Spark's driver counts as read.
+- [connect-follows-its-source.md](connect-follows-its-source.md): how Connect's sink knows that a table still follows its source.
+- [rows-from-an-older-load.md](rows-from-an-older-load.md): which version an engine's write is judged by, and how often everyday jobs land.
+- [grants-that-never-return.md](grants-that-never-return.md): keeping a revoked grant out of force through repairs, pauses and copies.
+- [decoding-within-a-budget.md](decoding-within-a-budget.md): how a server decodes what a user uploads.
+- [indexed-queue.md](indexed-queue.md): a backlog that makes no commit dearer.

@@ -799,3 +799,105 @@ One that is marked open may be so only in part, and its file says which.
 - [A cleaner that had been outrun reported damage](an-outrun-cleaner-reported-damage.md)
 - [Staged edits killed a row that had already gone](staged-edits-killed-a-row-that-had-gone.md)
 - [A trim passed for a lost segment](a-trim-passed-for-a-lost-segment.md)
+
+## Found in 0.4.0
+
+- [A subscriber that polled briefly stopped for good at a drop](a-brief-poll-stuck-at-a-drop.md)
+- [A code with an E among its digits was stored as a number](a-code-with-an-e-became-a-number.md)
+- [A condition on one zero was put to the other](a-condition-told-zeros-apart.md)
+- [A copy's acknowledged commit went to its original](a-copy-committed-to-its-original.md)
+- [A drop that met a commit failed a Connect task at once](a-drop-failed-a-connect-task-at-once.md)
+- [A hot table's queue cost the square of its length](a-long-queue-made-each-write-dearer.md)
+- [A merge brought back a row that was deleted from both of its tables](a-merge-brought-back-an-erased-row.md)
+- [A name that subscribed again after a drop missed the commits before it](a-name-missed-the-commits-before-a-drop.md)
+- [A statement judged new rows by the old text of a view](a-pass-went-by-an-old-view.md)
+- [A query of a pin read today's table through VERSION AS OF](a-pin-read-todays-table.md)
+- [A purge of an export deleted the lake's own files](a-purge-of-an-export-took-the-lakes-files.md)
+- [A refused subscribe saved its name](a-refused-subscribe-saved-its-name.md)
+- [A saved transaction's repeat failed once one of its tables was dropped](a-repeat-failed-after-a-drop.md)
+- [A replace gave write skew between serializable tables](a-replace-ignored-serializable-sources.md)
+- [A replace wiped out writes that landed while it ran](a-replace-missed-writes.md)
+- [A restore beside a change of columns mislabelled its copies](a-restore-mislabelled-its-copies.md)
+- [A saved place, name or unpin passed for unsaved](a-saved-place-passed-for-unsaved.md)
+- [A script that copied two busy tables was refused](a-script-that-copied-two-tables-was-refused.md)
+- [After a restore of its output, a stage skipped rows for good](a-stage-skipped-rows-after-a-restore.md)
+- [A refused statement started again on an emptied source](a-statement-started-again-for-a-view.md)
+- [An unpin that was stopped left a pin listed without its rows](a-stopped-unpin-left-a-hollow-pin.md)
+- [A view gave other rows when a table lost or gained a column](a-views-names-were-bound-anew.md)
+- [A Python call that waited kept a processor busy](a-waiting-call-kept-a-processor-busy.md)
+- [A statement followed its table to another name](a-write-followed-its-table-to-another-name.md)
+- [A job that yields was refused by a condition on other keys](a-yield-was-refused-by-other-keys.md)
+- [An adopted table's keys read another table's files](adopted-tables-keys-read-neighbours.md)
+- [An append to a purged table had an outcome that could not be resolved](an-append-to-a-purged-table-was-in-doubt.md)
+- [A poll that was interrupted just as it ended dropped its batch](an-interrupted-poll-dropped-its-batch.md)
+- [An overwrite brought back a row that was deleted from both of its tables](an-overwrite-brought-back-an-erased-row.md)
+- [After a restore, a named writer's batch was confirmed and not saved](an-undone-batch-passed-for-saved.md)
+- [An upsert from a table undid half of a later transaction](an-upsert-from-a-table-undid-a-correction.md)
+- [The audit log gave a commit another writer's version](audit-log-had-anothers-version.md)
+- [The line before a change had no names, and was not synced](audit-log-lacked-names.md)
+- [A catalog that lived on took a restored backup for its lake](catalog-took-a-backup-for-its-lake.md)
+- [`check-bucket` failed Azure with a hierarchical namespace](check-bucket-failed-real-folders.md)
+- [A join in ClickHouse saw half of a transaction](clickhouse-joined-half-a-transaction.md)
+- [ClickHouse read a null list as an empty one](clickhouse-read-nulls-as-empty.md)
+- [The mirror of PostgreSQL deleted live rows when keys shifted](connect-deleted-rows-whose-keys-shifted.md)
+- [Connect had no right way on after an earlier release's crash between two routes](connect-had-no-way-on-between-two-routes.md)
+- [The mirror of PostgreSQL kept stale values in a generated column](connect-kept-stale-generated-columns.md)
+- [After a return to a backup, Connect skipped the records that the backup lacked](connect-skipped-records-after-a-backup.md)
+- [Connect stored false or null for a value that lacked its schema's type](connect-stored-false-for-a-mistyped-value.md)
+- [Connect stored values that Debezium had changed](connect-stored-values-that-debezium-changed.md)
+- [Revoked grants held in any copy of a lake that had no marker](copies-of-a-lake-with-no-marker.md)
+- [A paused catalog granted a creator what had been revoked](creators-grant-undid-a-revocation.md)
+- [DuckDB read one member's values for another from an export](duckdb-misread-members-of-an-export.md)
+- [DuckDB answered a query of a pin from a Python frame](duckdb-read-a-frame-for-a-pin.md)
+- [DuckDB 1.5's transaction with a rename was saved in part](duckdb-saved-rows-before-a-rename.md)
+- [DuckDB 1.5 read a frame for a past time beside another cursor](duckdbs-cursors-shared-one-refusal.md)
+- [A new column's empty lists were saved as nulls](empty-lists-read-as-null.md)
+- [Engines were told a way that named the bucket twice](engines-named-the-bucket-twice.md)
+- [An engine's own time travel gave other rows for the same time](engines-time-travel-missed-a-slow-commit.md)
+- [An engine's write was not refused for a serializable table that it only read](engines-write-skew.md)
+- [Flink's join of several tables at once lost rows](flink-multi-join-lost-rows.md)
+- [Flink gave a key an older append if its source was split](flink-split-source-gave-older-rows.md)
+- [Two Flink jobs that copied tables into each other undid writes](flink-two-jobs-in-a-cycle.md)
+- [Flink took no notice of a serializable table that it only read](flink-write-skew.md)
+- [A grant outlived a drop and an undrop for half a second](grant-outlived-an-undrop.md)
+- [A client that hung up left its change out of the audit log](hang-up-left-a-change-unlogged.md)
+- [A job that could not see its snapshot property saved its batch twice](hidden-snapshot-property-repeated-a-batch.md)
+- [History could not tell users with long names apart](history-cut-long-names.md)
+- [History miscounted the rows of restores and compactions](history-miscounted-restores.md)
+- [A replace by a table with no key left the old key index for ever](index-outlived-its-key.md)
+- [An engine's statement that read, and only inserted, was judged as an append](insert-only-merge-judged-as-an-append.md)
+- [`--lend-for` took spans that STS refuses](lend-for-took-refused-spans.md)
+- [Relays refused every report of a table with many changes](long-reports-were-refused.md)
+- [A lost report of a scan let two merges insert one row](lost-report-doubled-a-row.md)
+- [The maintainer that `status` advised ended a backup](maintainer-ended-a-backup.md)
+- [Two nulls were equal after a null-safe join](nulls-were-equal-after-a-null-safe-join.md)
+- [A plan counted the rows of a replaced table by another version's NOT NULL](old-plans-counted-by-not-null.md)
+- [An older release's cleanup deleted a pinned export](older-cleanup-deleted-an-export.md)
+- [One table's fence dated every table, and ended every token](one-tables-fence-dated-the-lake.md)
+- [An engine's overwrite from a cache or another load undid saved writes](overwrite-from-an-older-load.md)
+- [Padding to a constant length below zero panicked](padding-to-a-negative-constant.md)
+- [A load at a time told that a hidden table had had the name](past-load-told-of-a-hidden-table.md)
+- [No keys were lent for a path with a letter above U+00FF](policy-had-letters-that-sts-refuses.md)
+- [Lent keys could not use a bucket under a customer's KMS key](policy-lacked-kms.md)
+- [The routes that renew keys ignored `--allow-imports`](renewals-ignored-allowed-places.md)
+- [A repair put a revoked grant in force before it suspended the grants](repair-revived-a-grant.md)
+- [A revocation did not stop a grant that was on its way](revocation-missed-a-late-grant.md)
+- [A file of nine kilobytes ended the catalog](small-upload-ended-the-catalog.md)
+- [Sound tokens were refused as no JWTs](sound-tokens-refused.md)
+- [A file was refused for spaces that only its header had](spaces-in-a-header-refused-a-file.md)
+- [Values that had passed through Spark's driver undid others' writes](spark-collected-values-undid-writes.md)
+- [Spark's dynamic overwrite by saveAsTable deleted every other partition](spark-dynamic-save-emptied-its-table.md)
+- [A Spark statement with several INSERTs was saved table by table](spark-multi-insert-was-half-saved.md)
+- [Spark's replace from a checkpoint undid a racing append](spark-replace-did-not-check-its-inputs.md)
+- [A Spark stream that wrote the table which it followed undid others' writes](spark-stream-into-its-own-table.md)
+- [Spark read a table's changes in place of a table called changes](spark-table-called-changes.md)
+- [Spark's views put values under other names after a replace](spark-views-bound-anew.md)
+- [The streams of Spark and Flink skipped appends after a return to a backup](streams-skipped-appends-after-a-backup.md)
+- [One throttled loan made a saved commit unknown](throttled-loan-made-a-commit-unknown.md)
+- [An open handle's transactions never learnt of a new key](transactions-never-learnt-a-new-key.md)
+- [Trino's replace lost a commit that was on its way](trinos-replace-lost-a-slow-commit.md)
+- [One full name meant one table in SQL and another in Python](two-tables-for-one-full-name.md)
+- [A transaction went by two texts of one view](two-texts-of-a-view.md)
+- [An unverified email address named a user](unverified-email-named-a-user.md)
+- [A withdrawn signing key outlived its five minutes](withdrawn-key-outlived-five-minutes.md)
+- [A writer's names kept an erased row in the bucket](writers-names-kept-an-erased-row.md)

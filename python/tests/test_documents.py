@@ -112,6 +112,7 @@ def expected_failures():
     for pattern, places in {
         r"#\[should_panic.*\n(?:#.*\n)*(?:async )?fn (\w+)": ["crates/**/*.rs", "testing/**/*.rs"],
         r"@Test\s+void (\w+)": ["jvm/*/src/test/**/KnownIssuesTest.java"],
+        r"expected (?:failure\.|to fail)[^@]*@Test\s+void (\w+)": ["jvm/*/src/test/**/*.java"],
     }.items():
         for path in (path for place in places for path in ROOT.glob(place)):
             yield from ((path, name, False) for name in re.findall(pattern, path.read_text()))

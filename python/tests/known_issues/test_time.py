@@ -23,13 +23,12 @@ def test_a_past_time_stays_the_same_for_a_reader_whose_clock_is_behind(uri, prox
     is_armed, is_held, may_land = (threading.Event() for _ in range(3))
 
     def hold(method, path, forward):
-        if is_armed.is_set() and method == "PUT" and "/log/" in path:
+        if is_armed.is_set() and method == "PUT" and "/log/" in path and b"PAR1" in forward.body:
             is_held.set()
             may_land.wait()
         return forward()
 
-    options = proxy(hold) | {"timeout": "280s"}
-    table = ll.open(uri, options, timeout=280).create_table("t", SCHEMA)
+    table = ll.open(uri, proxy(hold), timeout=280, hedge=False).create_table("t", SCHEMA)
     table.append(rows(1))
     is_armed.set()
     with ThreadPoolExecutor() as pool:

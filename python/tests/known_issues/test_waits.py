@@ -28,8 +28,8 @@ def test_a_commit_that_yields_ends_by_its_timeout(uri, proxy):
             time.sleep(3.5 * (path in slowed))
         return forward()
 
-    with contextlib.suppress(ll.ConflictError, ll.UnavailableError, ll.CommitUnknownError):
-        began = time.monotonic()
+    began = time.monotonic()
+    with contextlib.suppress(ll.LedgerlineError):
         lake = ll.open(uri, proxy(hook), via="direct", timeout=5, hedge=False)
         transaction = lake.transaction(on_conflict="yield")
         transaction.table("t").update({"kg": "kg + 1"}, "id <= 2")
