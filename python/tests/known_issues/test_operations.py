@@ -4,6 +4,7 @@ import contextlib
 import json
 import shutil
 import threading
+import time
 
 import ledgerline as ll
 import pytest
@@ -110,3 +111,13 @@ def test_a_backup_goes_on_after_damage_to_a_round(lake, tmp_path):
 def test_a_script_of_several_writes_prints_one_json_document(table, folder):
     script = "; ".join(f"INSERT INTO shipments (id) VALUES ({id})" for id in (1, 2))
     json.loads(run(folder, "--json", "sql", script).stdout)
+
+
+@known("a dropped table is kept only for its retention", ll.NotFoundError, strict=False)
+def test_a_pinned_table_can_be_brought_back_after_its_retention(lake):
+    lake.create_table("t", SCHEMA, retention=0).append(rows(1))
+    lake.snapshot().pin("kept")
+    lake.drop_table("t")
+    time.sleep(3)
+    lake.vacuum()
+    assert lake.undrop_table("t").scan().count() == 1

@@ -1,13 +1,55 @@
 """Calls that take far longer than they should. Each has a time limit, so none is strict."""
 
 import contextlib
+import random
+import signal
+import statistics
+import subprocess
+import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import ledgerline as ll
-from conftest import SCHEMA, rows
+from conftest import SCHEMA, UPLOADING, rows
+from gateway import s3_error
 
 from known_issues import known
+
+SCAN = """
+import sys, ledgerline
+ledgerline.open(sys.argv[1], {"endpoint": sys.argv[2]}).table("t").scan().to_arrow()
+"""
+
+
+def seconds_of(call):
+    """Until it ends, in any way."""
+    began = time.monotonic()
+    with contextlib.suppress(ll.LedgerlineError):
+        call()
+    return time.monotonic() - began
+
+
+@contextlib.contextmanager
+def repeating(step):
+    is_over = threading.Event()
+
+    def repeat():
+        while not is_over.is_set():
+            seconds_of(step)
+
+    with ThreadPoolExecutor() as pool:
+        pool.submit(repeat)
+        try:
+            yield
+        finally:
+            is_over.set()
+
+
+def make_small_files(uri, count):
+    with ll.open(uri) as lake, ThreadPoolExecutor(16) as pool:
+        table = lake.create_table("t", SCHEMA, properties=UPLOADING)
+        list(pool.map(lambda id: table.append(rows(id)), range(count)))
 
 
 @known("it takes 14 s, as each try has a timeout of its own", strict=False)
@@ -28,13 +70,83 @@ def test_a_commit_that_yields_ends_by_its_timeout(uri, proxy):
             time.sleep(3.5 * (path in slowed))
         return forward()
 
-    began = time.monotonic()
-    with contextlib.suppress(ll.LedgerlineError):
+    with contextlib.suppress(ll.UnavailableError):
         lake = ll.open(uri, proxy(hook), via="direct", timeout=5, hedge=False)
         transaction = lake.transaction(on_conflict="yield")
         transaction.table("t").update({"kg": "kg + 1"}, "id <= 2")
         is_slow.set()
-        began = time.monotonic()
-        transaction.commit()
-    # It may take three seconds more to withdraw.
-    assert time.monotonic() - began < 5 + 3 + 2
+        # It may take three seconds more to withdraw.
+        assert seconds_of(transaction.commit) < 5 + 3 + 2
+
+
+@known("each takes about 2 s, for as long as that relay is slow", strict=False)
+def test_transactions_leave_a_relay_that_is_slow_but_answers(uri, relay):
+    with ll.open(uri) as lake:
+        names = [lake.create_table(f"t{n}", SCHEMA).name for n in range(12)]
+    slow, _ = relay().process, relay()
+    lake = ll.open(uri, timeout=10)
+
+    def stutter():
+        for what, pause in (signal.SIGSTOP, 0.27), (signal.SIGCONT, 0.002):
+            slow.send_signal(what)
+            time.sleep(pause)
+
+    def write():
+        with lake.transaction() as transaction:
+            for name in names:
+                transaction.table(name).append(rows(1))
+
+    calm = statistics.median(seconds_of(write) for _ in range(5))
+    with repeating(stutter):
+        with repeating(write):
+            time.sleep(10)
+        assert statistics.median(seconds_of(write) for _ in range(3)) < calm + 0.25
+
+
+@known("it takes about 30 s", subprocess.TimeoutExpired, strict=False)
+def test_a_first_scan_goes_on_while_half_of_its_reads_are_throttled(uri, proxy):
+    make_small_files(uri, 300)
+
+    def throttle(method, path, forward):
+        is_throttled = "/data/" in path and random.random() < 0.5
+        return s3_error(429, "SlowDown") if is_throttled else forward()
+
+    scan = [sys.executable, "-c", SCAN, uri, proxy(throttle)["endpoint"]]
+    subprocess.run(scan, timeout=20, check=True)
+
+
+@known("it tries one dead connection after another, for 13 s", strict=False)
+def test_a_read_gets_past_a_gateway_that_hangs_up_on_the_connections_that_it_forgot(uri, proxy):
+    make_small_files(uri, 400)
+    era, connection = 0, threading.local()
+
+    def forget(method, path, forward):
+        if vars(connection).setdefault("era", era) == era:
+            time.sleep(0.1)
+            return forward()
+
+    table = ll.open(uri, proxy(forget), cache=0).table("t")
+    for _ in range(3):
+        table.scan().to_arrow()
+    era += 1
+    assert seconds_of(table.version) < 5
+
+
+@known("it takes over 20 round trips", strict=False)
+def test_a_far_client_inserts_a_row_beside_a_stream(uri, proxy, relay):
+    ll.open(uri).create_table("t", SCHEMA, key=["id"])
+    relay()
+    near = ll.open(uri).table("t")
+    far = ll.open(uri, proxy(lambda method, path, forward: time.sleep(0.25) or forward()))
+    far.sql("INSERT INTO t (id) VALUES (0)")
+
+    def stream():
+        near.append(rows(*(random.randrange(-(2**40), 2**40) for _ in range(20))))
+        time.sleep(0.03)
+
+    with repeating(stream):
+        time.sleep(2)
+        for id in 1, 2, 3:
+            assert (
+                seconds_of(lambda id=id: far.sql(f"INSERT INTO t (id) VALUES ({id})")) < 20 * 0.25
+            )
