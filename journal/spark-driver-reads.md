@@ -8,13 +8,13 @@ A program collects a row, another writer changes it, and the program writes back
 |---|---|
 | A read is a version and the range of its scan | A job that keeps its own row in a shared table must not be refused for the others' rows |
 | The reader's own commits are left out. What is kept is the gaps between them | Otherwise a table's only writer would be refused at its second write. To forget a read at a write would lose a later write |
-| A gap counts only if the ids of the rows in the range differ at its two ends | That needs no new call of the core, and passes over compactions |
+| A gap counts only if the ids of the rows in the range differ at its two ends | That needs no new call of the core, and passes over compactions. A gap must [end at every read](bugs/spark-second-look-was-dropped.md) |
 | A write that goes by ranges is refused only if the gap also changed its own range | A job that counts a table and overwrites its own partition goes on |
 | A write that goes by keys is checked as `since` the first such gap | Only the core knows the write's keys |
 | Each read is kept for its session and for its thread | With the session alone, one thread's write would be the other's own commit. With the thread alone, a value could pass to a worker |
 | A streaming query has reads of its own | `foreachBatch` mixes two sessions, and a look in a notebook must not stop a stream |
 
-A driver keeps 64 ranges for each table and 16 gaps for each. Beyond that it joins them, which can only refuse more. A write by a session that has looked at nothing makes no more requests than before.
+A driver keeps 64 ranges for each table and 128 gaps for each. Beyond that it joins them, and a joined gap counts if any row of the table has changed in it. A write by a session that has looked at nothing makes no more requests than before.
 
 A checkpoint runs its plan just as `rdd` does, and Spark tells them apart only afterwards. So its reads are noted and then taken back. `CACHE TABLE` counts its rows for nobody: at first that refused the next `UPDATE`, and it is now left out. An RDD counts even if no action follows, since its actions pass no hook that knows the session.
 

@@ -74,7 +74,7 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
                       found.join(
                           context.getOperatorId(),
                           target.destination(),
-                          readsItsTable(),
+                          readsItsTable() || !others.isEmpty(),
                           end.sinks());
                       return found;
                     });

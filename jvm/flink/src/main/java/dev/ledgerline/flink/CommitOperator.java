@@ -58,6 +58,9 @@ final class CommitOperator extends AbstractStreamOperator<Void>
   /** Null unless its query reads the table that it writes or replaces. */
   private final OwnRead read;
 
+  /** Whether its query reads that table, or a serializable one. */
+  private final boolean mayConflict;
+
   private final UUID run;
   private final Long replayFrom;
   private final boolean onlyResumes;
@@ -83,6 +86,7 @@ final class CommitOperator extends AbstractStreamOperator<Void>
       Target target,
       NewTable made,
       OwnRead read,
+      boolean hasPremises,
       UUID run,
       Long replayFrom,
       boolean onlyResumes,
@@ -91,6 +95,7 @@ final class CommitOperator extends AbstractStreamOperator<Void>
     this.target = target;
     this.made = made;
     this.read = read;
+    mayConflict = read != null || hasPremises;
     this.run = run;
     this.replayFrom = replayFrom;
     this.onlyResumes = onlyResumes;
@@ -170,12 +175,18 @@ final class CommitOperator extends AbstractStreamOperator<Void>
     }
   }
 
+  @Override
+  public void close() throws Exception {
+    followed.close();
+    super.close();
+  }
+
   private boolean takesCheckpoints() {
     return getOperatorConfig().isCheckpointingEnabled();
   }
 
   private boolean holdsRows() {
-    return made == null ? read != null : createdAt == null;
+    return made == null ? mayConflict : createdAt == null;
   }
 
   @Override
@@ -232,6 +243,9 @@ final class CommitOperator extends AbstractStreamOperator<Void>
   }
 
   private void cut(long tag) {
+    if (!staged.isEmpty() && (made == null || createdAt != null)) {
+      followed.note(target);
+    }
     progress = progress.plus(staged, target.destination(), tag);
     staged.clear();
   }
@@ -245,7 +259,7 @@ final class CommitOperator extends AbstractStreamOperator<Void>
       createdAt = checkpoint;
     }
     // Rows that may conflict are saved all at once, so that their query can be run again.
-    boolean isDue = made == null ? read == null || hasEnded : createdAt != null;
+    boolean isDue = made == null ? !mayConflict || hasEnded : createdAt != null;
     Progress due = isDue ? progress : Progress.ABSENT;
     byte[] bytes = due.toBytes();
     UUID transfer = UUID.randomUUID();

@@ -34,7 +34,7 @@ final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
   /** Whether {@link LakeJobs#check} has seen its job. */
   boolean isChecked;
 
-  Followed followed = Followed.NOTHING;
+  Followed followed = new Followed(List.of(), false);
 
   /** A job's id alone will not do for a new writer's name, as a deployment may fix it. */
   private final UUID plan = UUID.randomUUID();
@@ -96,7 +96,16 @@ final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
     JobID job = parameters.getContainingTask().getEnvironment().getJobID();
     UUID run = UUID.nameUUIDFromBytes((plan + "/" + job).getBytes(UTF_8));
     return (T)
-        new CommitOperator(parameters, target, made, read, run, replayFrom, onlyResumes, followed);
+        new CommitOperator(
+            parameters,
+            target,
+            made,
+            read,
+            !premises.isEmpty(),
+            run,
+            replayFrom,
+            onlyResumes,
+            followed);
   }
 
   @Override

@@ -38,7 +38,7 @@ final class Committer {
   private final Round jointEnd = new Round();
   private long saved = Long.MIN_VALUE;
 
-  /** A table whose sink has an {@link OwnRead}, and so holds its rows until its end, or null. */
+  /** A table whose sink may conflict, and so holds its rows until its end, or null. */
   private Destination savedLast;
 
   /** One transaction. */
@@ -59,13 +59,13 @@ final class Committer {
   }
 
   synchronized void join(
-      OperatorID sink, Destination destination, boolean readsItsTable, int jointSinks) {
+      OperatorID sink, Destination destination, boolean mayConflict, int jointSinks) {
     sinks.put(sink, destination);
     if (jointSinks > 1) {
       jointEnd.awaited = jointSinks;
       endings.put(sink, jointEnd);
     }
-    if (readsItsTable) {
+    if (mayConflict) {
       savedLast = destination;
     }
   }
@@ -104,9 +104,10 @@ final class Committer {
       // In a job that takes checkpoints, each sink makes such an offer before it takes any row.
       return new Answer(
           Status.REFUSED,
-          "this job reads and writes \""
+          "this job writes \""
               + savedLast.name()
-              + "\", which is saved only at its end, so its checkpoints could leave it half saved."
+              + "\" from that table or a serializable one, and saves those rows only at its end,"
+              + " so its checkpoints could leave it half saved."
               + " Write its other tables in another job, or name a 'scan.version' to read,"
               + " which is not checked for conflicts");
     } else if (checkpoint > saved) {

@@ -22,48 +22,87 @@ import org.apache.flink.util.FlinkRuntimeException;
 
 /**
  * The tables that a sink's query follows. Each is noted in a property of the sink's table, so that
- * another job can see that it would close a cycle.
- *
- * @param mayCycle whether its job allows {@link Hazard#CYCLES}
+ * another job can see that it would close a cycle. Only a cycle through a table with a key undoes
+ * writes, so a sink with no key notes nothing until the rows of such a table can reach it.
  */
-record Followed(List<Target> sources, boolean mayCycle) implements Serializable {
-  static final Followed NOTHING = new Followed(List.of(), false);
+final class Followed implements Serializable, AutoCloseable {
+  private static final long serialVersionUID = 1L;
 
   /** The value of a note whose source is in the same lake, which stays true in a backup. */
   private static final String SAME_LAKE = "here";
 
+  @SuppressWarnings("serial") // An immutable list.
+  private final List<Target> sources;
+
+  /** Whether its job allows {@link Hazard#CYCLES}. */
+  private final boolean mayCycle;
+
+  private transient boolean isNoted;
+
+  /** By address. Null unless it has yet to note them, and has looked whether it must. */
+  private transient Map<String, Lake> lakes;
+
   /** A table that rows come from, and the last note on the way there. */
   private record Visit(Target.Id table, boolean hasPassedKey, String note) {}
 
-  /** Notes them, unless rows of the sink's table flow into one of them, which fails the job. */
+  Followed(List<Target> sources, boolean mayCycle) {
+    this.sources = sources;
+    this.mayCycle = mayCycle;
+  }
+
+  /**
+   * Notes them if it must, unless rows of the sink's table flow into one of them, which fails the
+   * job. A sink calls it between the read of any rows and their commit.
+   */
   void note(Target sink) {
-    if (sources.isEmpty()) {
+    if (isNoted || sources.isEmpty()) {
       return;
     }
-    var lakes = new HashMap<String, Lake>();
-    try {
-      Stream.concat(Stream.of(sink), sources.stream())
-          .forEach(it -> lakes.computeIfAbsent(it.address(), address -> it.open()));
-      Optional<String> cycle = cycle(sink, lakes);
-      if (cycle.isEmpty()) {
-        cycle = noteAndLookAgain(sink, lakes);
-      }
-      if (cycle.isPresent() && !mayCycle) {
-        throw new SuppressRestartsException(
-            new FlinkRuntimeException(
-                Hazard.CYCLES.refusal(
-                    ("another job copies the rows of \"%s\" into a table that this one follows, so"
-                            + " the two could undo others' writes. Copy the rows one way only. If"
-                            + " that job has stopped for good, run %s")
-                        .formatted(sink.destination().name(), cycle.get()))));
-      }
-    } finally {
+    lakes = lakes == null ? new HashMap<>() : lakes;
+    Stream.concat(Stream.of(sink), sources.stream())
+        .forEach(it -> lakes.computeIfAbsent(it.address(), address -> it.open()));
+    if (!hasKey(sink) && sources.stream().noneMatch(this::mayGiveKeyedRows)) {
+      return;
+    }
+    Optional<String> cycle = cycle(sink).or(() -> noteAndLookAgain(sink));
+    if (cycle.isPresent() && !mayCycle) {
+      throw new SuppressRestartsException(
+          new FlinkRuntimeException(
+              Hazard.CYCLES.refusal(
+                  ("another job copies the rows of \"%s\" into a table that this one follows, so"
+                          + " the two could undo others' writes. Copy the rows one way only. If"
+                          + " that job has stopped for good, run %s")
+                      .formatted(sink.destination().name(), cycle.get()))));
+    }
+    isNoted = true;
+    close();
+  }
+
+  @Override
+  public void close() {
+    if (lakes != null) {
       lakes.values().forEach(Lake::close);
+      lakes = null;
     }
   }
 
+  private boolean hasKey(Target sink) {
+    return !sink.destination().settings(lakes.get(sink.address())).key().isEmpty();
+  }
+
+  /** Whether it has a key, or a job has noted that it brings such a table's rows there. */
+  private boolean mayGiveKeyedRows(Target source) {
+    String prefix = prefix(source.destination().id());
+    return settings(source.destination().table(lakes.get(source.address())))
+        .map(
+            it ->
+                !it.key().isEmpty()
+                    || it.properties().keySet().stream().anyMatch(name -> name.startsWith(prefix)))
+        .orElse(true);
+  }
+
   /** Of two jobs that start together, at least one sees the other's note after its own. */
-  private Optional<String> noteAndLookAgain(Target sink, Map<String, Lake> lakes) {
+  private Optional<String> noteAndLookAgain(Target sink) {
     Table table = sink.destination().table(lakes.get(sink.address()));
     var notes = new HashMap<String, String>();
     for (Target source : sources) {
@@ -77,7 +116,7 @@ record Followed(List<Target> sources, boolean mayCycle) implements Serializable 
       return Optional.empty();
     }
     table.alter(notes.keySet().stream().map(it -> Alteration.property(it, notes.get(it))).toList());
-    Optional<String> cycle = cycle(sink, lakes);
+    Optional<String> cycle = cycle(sink);
     if (cycle.isPresent()) {
       table.alter(notes.keySet().stream().map(it -> Alteration.property(it, null)).toList());
     }
@@ -90,8 +129,8 @@ record Followed(List<Target> sources, boolean mayCycle) implements Serializable 
   }
 
   /** The statement that ends a cycle through a table with a key, if the notes lead to the sink. */
-  private Optional<String> cycle(Target sink, Map<String, Lake> lakes) {
-    boolean hasKey = !sink.destination().settings(lakes.get(sink.address())).key().isEmpty();
+  private Optional<String> cycle(Target sink) {
+    boolean hasKey = hasKey(sink);
     var seen = new HashSet<Visit>();
     var waiting = new ArrayDeque<Visit>();
     sources.forEach(it -> waiting.add(new Visit(it.id(), hasKey, null)));

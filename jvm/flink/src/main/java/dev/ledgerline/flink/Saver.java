@@ -141,8 +141,12 @@ final class Saver implements AutoCloseable {
   /** Fails unless a state can go on from the last sequence that its table has saved. */
   static void check(long checkpoint, Part part, long saved) throws Refusal {
     String problem;
+    String remedy = "Restore the job from its latest checkpoint, and run one copy of it.";
     if (part.progress.table() != part.destination.id()) {
       problem = "is that of a sink for another table, or for one that was dropped";
+    } else if (saved < part.progress.saved()) {
+      problem = "is ahead of the table, which has gone back, and lacks rows that were saved";
+      remedy = "Restore the job from a checkpoint of the table's time, or start it with no state.";
     } else if (!part.progress.knows(saved)) {
       problem =
           "is older than the table, which has rows that its writer "
@@ -155,7 +159,7 @@ final class Saver implements AutoCloseable {
         "The state of the sink for \"" + part.destination.name() + "\" " + problem + ". ";
     throw new Refusal(
         start
-            + "Restore the job from its latest checkpoint, and run one copy of it."
+            + remedy
             + (checkpoint == Messages.END
                 ? ""
                 : " To write again all that follows this one, as after a restore of the table,"

@@ -228,6 +228,28 @@ class IsolationTest extends WithSql {
   }
 
   @Test
+  void queriesOfSerializableTablesSaveNothingAtCheckpoints() throws Exception {
+    create("checkpoints", "PRIMARY KEY", "serializable");
+    lake.createTable("u", Fixtures.PAIRS);
+    lake.createTable("audit", Fixtures.PAIRS);
+    run(
+        "CREATE TEMPORARY TABLE slow (n BIGINT) WITH ('connector' = 'datagen', 'number-of-rows' = '30', 'rows-per-second' = '10', 'scan.parallelism' = '1', 'fields.n.kind' = 'sequence', 'fields.n.start' = '1', 'fields.n.end' = '30')");
+    meanwhile("UPDATE t SET kg = 50 WHERE id = 1");
+    String insert =
+        "INSERT INTO u SELECT n, CASE WHEN n = 29 THEN meanwhile(kg + n) ELSE kg END FROM slow, t"
+            + ONCE
+            + " WHERE id = 1";
+    refuses(insert, MISSED);
+    assertThat(rows("u")).isEmpty();
+    refuses(
+        "EXECUTE STATEMENT SET BEGIN %s; INSERT INTO audit VALUES (1, 1); END".formatted(insert),
+        "could leave it half saved");
+    assertThat(rows("audit")).isEmpty();
+    run(insert);
+    assertThat(rows("u")).hasSize(30);
+  }
+
+  @Test
   void jobsThatSaveTheirTablesTogetherTakeNoSavepoint() throws Exception {
     create("stream", "PRIMARY KEY", "write-serializable");
     lake.createTable("audit", Fixtures.PAIRS);

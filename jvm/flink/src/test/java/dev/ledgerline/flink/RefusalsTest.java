@@ -222,6 +222,27 @@ class RefusalsTest extends WithSql {
   }
 
   @Test
+  void copiesWithNoKeyAreNotedOnlyOnceKeyedRowsCanReachThem() throws Exception {
+    takeCheckpoints();
+    elsewhere("CREATE TABLE copy (id BIGINT, kg BIGINT)", "INSERT INTO log VALUES (1, 1)");
+    TableResult middle = start("INSERT INTO copy SELECT * FROM log");
+    await(start("INSERT INTO a SELECT * FROM copy"), () -> rows("a").equals(List.of("1 1")));
+    assertThat(lake.table("copy").version()).isOne();
+    var env =
+        StreamExecutionEnvironment.createLocalEnvironment(2, sql.getConfig().getConfiguration());
+    String uri = folder.resolve("lake").toString();
+    var rows = LakeSource.from(uri, "a").follow().read(env);
+    LakeSink.into(uri, "log").write(rows, LakeSource.type(rows));
+    var closing = env.executeAsync();
+    try {
+      assertThatThrownBy(middle::await).hasStackTraceContaining("add 'cycles' to the setting");
+    } finally {
+      closing.cancel().get();
+    }
+    assertThat(rows("copy")).containsExactly("1 1");
+  }
+
+  @Test
   void copyingIsTurnedRoundAsTheRefusalSays() throws Exception {
     takeCheckpoints();
     elsewhere("INSERT INTO a VALUES (1, 1)");

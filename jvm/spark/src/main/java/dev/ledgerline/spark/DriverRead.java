@@ -3,6 +3,7 @@ package dev.ledgerline.spark;
 import dev.ledgerline.Isolation;
 import dev.ledgerline.Where;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -11,7 +12,7 @@ import java.util.OptionalLong;
  * The reader knows what its own commits did, so those do not outdate it.
  */
 final class DriverRead {
-  private static final int MOST_GAPS = 16;
+  private static final int MOST_GAPS = 128;
 
   final LakeTable table;
   final Where range;
@@ -29,7 +30,17 @@ final class DriverRead {
 
   private long known;
 
-  private record Gap(long after, long through) {}
+  /** The version of the last read that it stands for. */
+  private long lastSeen;
+
+  /** A gap ends wherever the rows were read again, unless it was joined out of several. */
+  private record Gap(long after, long through, boolean isJoined) {
+    boolean mayChange(LakeTable table, Where rows) {
+      return isJoined
+          ? RowSets.mayHaveChanges(table.open(), after, through)
+          : RowSets.mayDiffer(table.open(), rows, after, through);
+    }
+  }
 
   DriverRead(Read read, Thread thread, String execution) {
     this(
@@ -55,6 +66,7 @@ final class DriverRead {
     this.thread = thread;
     this.execution = execution;
     known = version;
+    lastSeen = version;
   }
 
   /** The batch of a stream that ends at this version, which {@code foreachBatch} may be given. */
@@ -62,22 +74,48 @@ final class DriverRead {
     return new DriverRead(table, Where.and(), version, false, null, null);
   }
 
-  /** A read of all the rows at its version, which stands for any number of later ones. */
-  DriverRead widened(boolean serializable) {
-    return new DriverRead(table, Where.and(), version, serializable, thread, null);
+  /** A read of all the rows, which stands for these, which are alike. It has all their gaps. */
+  static DriverRead widened(List<DriverRead> reads) {
+    DriverRead oldest = reads.stream().min(Comparator.comparingLong(it -> it.version)).get();
+    boolean serializable = reads.stream().anyMatch(it -> it.isSerializable);
+    var wide =
+        new DriverRead(
+            oldest.table, Where.and(), oldest.version, serializable, oldest.thread, null);
+    wide.known = reads.stream().mapToLong(DriverRead::known).max().getAsLong();
+    wide.lastSeen = wide.known;
+    reads.stream()
+        .flatMap(it -> it.gapsThrough(wide.known).stream())
+        .distinct()
+        .sorted(Comparator.comparingLong(Gap::after))
+        .forEach(wide::add);
+    return wide;
+  }
+
+  private synchronized long known() {
+    return known;
+  }
+
+  private synchronized List<Gap> gapsThrough(long through) {
+    reach(through);
+    return List.copyOf(gaps);
   }
 
   boolean isAlike(DriverRead other) {
     return thread == other.thread && table.isPresentOf(other.table);
   }
 
-  /** Whether a write that it lets pass could not be refused for the other, which is alike. */
-  boolean covers(DriverRead other) {
+  /** Stands for the other too, which is alike, if it can. A row may live only in that version. */
+  synchronized boolean absorbs(DriverRead other) {
     // An execution that still runs may turn out to be a checkpoint's, whose reads are taken back.
-    return DriverReads.running(execution) == null
-        && version <= other.version
-        && (isSerializable || !other.isSerializable)
-        && List.of(Where.and().toString(), other.range.toString()).contains(range.toString());
+    if (DriverReads.running(execution) != null
+        || other.version < known && other.version != lastSeen
+        || other.isSerializable && !isSerializable
+        || !List.of(Where.and().toString(), other.range.toString()).contains(range.toString())) {
+      return false;
+    }
+    reach(other.version);
+    lastSeen = other.version;
+    return true;
   }
 
   synchronized void noteOwnCommit(long commit) {
@@ -87,23 +125,24 @@ final class DriverRead {
 
   private void reach(long through) {
     if (known < through) {
-      gaps.add(new Gap(known, through));
+      add(new Gap(known, through, false));
       known = through;
     }
+  }
+
+  private void add(Gap gap) {
+    gaps.add(gap);
     if (gaps.size() > MOST_GAPS) {
-      long after = gaps.remove(0).after;
-      gaps.set(0, new Gap(after, gaps.get(0).through));
+      Gap first = gaps.remove(0);
+      gaps.set(0, new Gap(first.after, Math.max(first.through, gaps.get(0).through), true));
     }
   }
 
   /** The version after which others first changed those of its rows that are also in this range. */
   synchronized OptionalLong outdatedAfter(Where touched, long through) {
     reach(through);
-    gaps.removeIf(it -> !RowSets.mayDiffer(table.open(), range, it.after, it.through));
+    gaps.removeIf(it -> !it.mayChange(table, range));
     Where both = Where.and(range, touched);
-    return gaps.stream()
-        .filter(it -> RowSets.mayDiffer(table.open(), both, it.after, it.through))
-        .mapToLong(Gap::after)
-        .findFirst();
+    return gaps.stream().filter(it -> it.mayChange(table, both)).mapToLong(Gap::after).findFirst();
   }
 }

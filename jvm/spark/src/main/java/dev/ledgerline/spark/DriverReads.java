@@ -7,8 +7,9 @@ import dev.ledgerline.NotFoundException;
 import dev.ledgerline.Source;
 import dev.ledgerline.TableView;
 import dev.ledgerline.Where;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,12 +38,25 @@ import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
  */
 final class DriverReads {
   private static final int MOST_RANGES = 64;
+  private static final int MOST_COMMITS = 256;
   private static final Map<Object, DriverReads> ALL = new WeakHashMap<>();
 
   private final List<DriverRead> reads = new ArrayList<>();
 
   /** The current batch of each table with a key that the run follows, by that table's id. */
   private final Map<String, DriverRead> batches = new HashMap<>();
+
+  /** Its last commits. A read of an older copy, such as a checkpoint, may yet be noted. */
+  private final Deque<Own> commits = new ArrayDeque<>();
+
+  private record Own(Address lake, String table, long version, Thread thread) {
+    boolean isKnownTo(DriverRead read) {
+      return version > read.version
+          && (read.thread == null || read.thread == thread)
+          && table.equals(read.table.id())
+          && read.table.isPresentIn(lake);
+    }
+  }
 
   private DriverReads() {}
 
@@ -62,8 +76,12 @@ final class DriverReads {
     }
   }
 
-  /** Notes the reads behind some rows that a query gives, unless those stay within Spark. */
-  static void note(SparkSession session, List<Read> behind) {
+  /**
+   * Notes the reads behind some rows that a query gives, unless those stay within Spark.
+   *
+   * @param asker the thread that wants them, which need not have made a cache that they are from
+   */
+  static void note(SparkSession session, List<Read> behind, Thread asker) {
     SparkContext context = session.sparkContext();
     String execution = context.getLocalProperty(SQLExecution.EXECUTION_ID_KEY());
     QueryExecution running = running(execution);
@@ -77,8 +95,9 @@ final class DriverReads {
     DriverReads program = of(session);
     for (Read read : given) {
       if (!read.table().isPast) {
-        program.add(new DriverRead(read, null, execution));
-        program.add(new DriverRead(read, read.query().planner, execution));
+        Stream.of(null, read.query().planner, asker)
+            .distinct()
+            .forEach(it -> program.add(new DriverRead(read, it, execution)));
       }
     }
   }
@@ -105,15 +124,19 @@ final class DriverReads {
   private synchronized void add(DriverRead read) {
     reads.removeIf(it -> it.thread != null && !it.thread.isAlive());
     var alike = new ArrayList<>(reads.stream().filter(read::isAlike).toList());
-    if (alike.stream().anyMatch(it -> it.covers(read))) {
+    if (alike.stream().anyMatch(it -> it.absorbs(read))) {
       return;
     }
+    commits.stream()
+        .filter(it -> it.isKnownTo(read))
+        .mapToLong(Own::version)
+        .sorted()
+        .forEach(read::noteOwnCommit);
     reads.add(read);
     alike.add(read);
     if (alike.size() > MOST_RANGES) {
       reads.removeAll(alike);
-      DriverRead oldest = alike.stream().min(Comparator.comparingLong(it -> it.version)).get();
-      reads.add(oldest.widened(alike.stream().anyMatch(it -> it.isSerializable)));
+      reads.add(DriverRead.widened(alike));
     }
   }
 
@@ -147,9 +170,17 @@ final class DriverReads {
 
   Commit noteOwn(LakeTable table, Commit commit) {
     if (!commit.replayed()) {
+      remember(new Own(table.address, table.id(), commit.version(), Thread.currentThread()));
       held(table).forEach(it -> it.noteOwnCommit(commit.version()));
     }
     return commit;
+  }
+
+  private synchronized void remember(Own commit) {
+    commits.add(commit);
+    if (commits.size() > MOST_COMMITS) {
+      commits.remove();
+    }
   }
 
   boolean hasRead(LakeTable table) {

@@ -177,7 +177,7 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
         checkCaches(replace);
       } else if (plan instanceof SetVariable) {
         // It collects its query's row itself.
-        DriverReads.note(SparkSession.active(), Lineage.of(plan));
+        DriverReads.note(SparkSession.active(), Lineage.of(plan), Thread.currentThread());
       }
       Option<?> write = writeOf(plan);
       boolean mustBeTagged = plan instanceof V2WriteCommand && !(plan instanceof WriteDelta);

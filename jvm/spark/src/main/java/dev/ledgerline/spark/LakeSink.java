@@ -88,9 +88,7 @@ final class LakeSink implements StreamingWrite, Inputs.Owner {
   private long epoch(long batch) {
     if (!EPOCHS.containsKey(run)) {
       // A run that is refused must not shut out the one that is right.
-      WriterState found = table.open().writerState(writer);
-      requireKnown(batch, found);
-      requireNext(batch, found);
+      requireNext(batch, table.open().writerState(writer));
       WriterState claimed = table.open().claimWriter(writer);
       requireNext(batch, claimed);
       EPOCHS.put(run, claimed.epoch());
@@ -99,7 +97,7 @@ final class LakeSink implements StreamingWrite, Inputs.Owner {
   }
 
   private void requireKnown(long batch, WriterState state) {
-    if (batch > 0 && !replays && state.epoch() == 0 && state.sequence().isEmpty()) {
+    if (batch > 0 && !replays && state.reached().isEmpty()) {
       throw new InvalidInputException(
           ("\"%s\" has no batch of this query, whose checkpoint is at batch %d, so it would lack"
                   + " the earlier rows. Start with a new checkpoint. To go on without them, give"
@@ -109,6 +107,7 @@ final class LakeSink implements StreamingWrite, Inputs.Owner {
   }
 
   private void requireNext(long batch, WriterState state) {
+    requireKnown(batch, state);
     long saved = state.reached().orElse(sequence(batch));
     if (saved != sequence(batch) && (batch == 0 || saved != sequence(batch - 1))) {
       throw new InvalidInputException(

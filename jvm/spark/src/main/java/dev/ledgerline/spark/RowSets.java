@@ -26,24 +26,31 @@ final class RowSets {
 
   /** False only if both versions are known to have the very same rows in this range. */
   static boolean mayDiffer(Table table, Where range, long after, long through) {
+    if (!mayHaveChanges(table, after, through)) {
+      return false;
+    }
+    try (TableView older = table.at(after);
+        TableView newer = table.at(through)) {
+      Scan before = older.scan().columns(LakeTable.ROW_ID).where(range);
+      Scan since = newer.scan().columns(LakeTable.ROW_ID).where(range);
+      long count = before.count();
+      return count != since.count()
+          || count > MOST_ROWS
+          || count > 0 && !Arrays.equals(ids(before), ids(since));
+    } catch (ExpiredException | NotFoundException | InvalidInputException gone) {
+      // A version has expired, the table was dropped or replaced, or the range has lost a column.
+      return true;
+    }
+  }
+
+  /** False only if no commit after the first version and up to the second has changed a row. */
+  static boolean mayHaveChanges(Table table, long after, long through) {
     if (after >= through) {
       return false;
     }
     try (Changes changes = table.changes(after, through, false)) {
-      if (changes.splits(Integer.MAX_VALUE).isEmpty()) {
-        return false;
-      }
-      try (TableView older = table.at(after);
-          TableView newer = table.at(through)) {
-        Scan before = older.scan().columns(LakeTable.ROW_ID).where(range);
-        Scan since = newer.scan().columns(LakeTable.ROW_ID).where(range);
-        long count = before.count();
-        return count != since.count()
-            || count > MOST_ROWS
-            || count > 0 && !Arrays.equals(ids(before), ids(since));
-      }
+      return !changes.splits(Integer.MAX_VALUE).isEmpty();
     } catch (ExpiredException | NotFoundException | InvalidInputException gone) {
-      // A version has expired, the table was dropped or replaced, or the range has lost a column.
       return true;
     }
   }

@@ -31,6 +31,9 @@ public final class TracedRows extends SparkPlan {
 
   private final SparkPlan child;
 
+  /** Spark plans a query's last stage on the thread that asks for it, and may run it on another. */
+  private final transient Thread asker = Thread.currentThread();
+
   /** Spark copies a plan by its public constructor. */
   public TracedRows(SparkPlan child) {
     this.child = child;
@@ -57,12 +60,13 @@ public final class TracedRows extends SparkPlan {
     }
 
     private static boolean endsQuery(SparkPlan plan) {
-      return !(plan.supportsColumnar()
-          || plan instanceof Exchange
-          || plan instanceof AdaptiveSparkPlanExec
-          || plan instanceof V2CommandExec
-          || plan instanceof DataWritingCommandExec
-          || plan instanceof ExecutedCommandExec);
+      // The scan of a cache can give either columns or rows, so it needs no step above it.
+      return plan.supportsRowBased()
+          && !(plan instanceof Exchange
+              || plan instanceof AdaptiveSparkPlanExec
+              || plan instanceof V2CommandExec
+              || plan instanceof DataWritingCommandExec
+              || plan instanceof ExecutedCommandExec);
     }
   }
 
@@ -79,7 +83,7 @@ public final class TracedRows extends SparkPlan {
   }
 
   private <T> T given(T rows) {
-    DriverReads.note(session(), Lineage.of(AdaptivePlans.whole(this)));
+    DriverReads.note(session(), Lineage.of(AdaptivePlans.whole(this)), asker);
     return rows;
   }
 

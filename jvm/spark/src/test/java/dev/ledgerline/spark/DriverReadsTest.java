@@ -203,6 +203,74 @@ class DriverReadsTest extends WithSpark {
     isRefused(UPSERT + "(0, 11)");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 140})
+  void aRowThatOnlyALaterLookHasSeenStaysDeleted(int moreLooks) {
+    Table table = table("t", Fixtures.KEYED);
+    String query = "SELECT * FROM t WHERE id = 1";
+    look(query);
+    write(table::upsert, 1, 10);
+    look(query);
+    elsewhere("DELETE FROM t WHERE id = 1");
+    for (int round = 0; round < moreLooks; round++) {
+      look(query);
+      write(table::upsert, 2, round);
+    }
+    isRefused("INSERT INTO t REPLACE WHERE id = 1 VALUES (1, 11)");
+    isRefused(UPSERT + "(1, 11)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TABLE t", "SELECT id, kg FROM t ORDER BY id"})
+  void rowsThatWereCollectedFromTheCacheUndoNoWrite(String query) {
+    Table table = table("t", Fixtures.KEYED, 1, 10);
+    spark.sql(query).cache().collectAsList();
+    write(table::upsert, 1, 500);
+    isRefused(UPSERT + "(1, 11)");
+    assertThat(Fixtures.rows(table)).containsExactly("1 500");
+  }
+
+  @Test
+  void theOnlyWriterMayCountWhatItHasWritten() throws Exception {
+    Table table = table("t", Fixtures.KEYED, 1, 10);
+    for (int round = 0; round < 3; round++) {
+      Dataset<Row> copy = spark.sql("SELECT id, kg + 1 AS kg FROM t").localCheckpoint();
+      copy.writeTo("t").overwrite(lit(true));
+      copy.count();
+    }
+    assertThat(Fixtures.rows(table)).containsExactly("1 13");
+    write(table::upsert, 1, 500);
+    isRefused(UPSERT + "(1, 11)");
+  }
+
+  @Test
+  void manyReadsLeaveOutTheirOwnCommitsToo() {
+    final Table table = table("t", Fixtures.KEYED, 0, 10);
+    for (int id = 0; id < 70; id++) {
+      look("SELECT * FROM t WHERE id = " + id);
+      if (id % 23 == 0) {
+        run(UPSERT + "(0, %d)".formatted(id));
+      }
+    }
+    assertThat(Fixtures.rows(table)).containsExactly("0 69");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TABLE t", "SELECT sum(kg) FROM t"})
+  void aThreadAnswersForItsLookAtAnothersCache(String query) throws Exception {
+    final Table table = table("t", Fixtures.KEYED, 1, 10);
+    run("CACHE TABLE t");
+    var other = Executors.newSingleThreadExecutor();
+    try {
+      other.submit(() -> look(query)).get();
+      run("UPDATE t SET kg = 500");
+      other.submit(() -> isRefused("UPDATE t SET kg = 11")).get();
+    } finally {
+      other.shutdown();
+    }
+    assertThat(Fixtures.rows(table)).containsExactly("1 500");
+  }
+
   @Test
   void twoThreadsOfOneSessionUndoNothing() throws Exception {
     final Table table = table("t", Fixtures.KEYED, 1, 10);

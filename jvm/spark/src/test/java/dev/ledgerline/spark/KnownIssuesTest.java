@@ -32,6 +32,28 @@ class KnownIssuesTest extends WithSpark {
     failsToBe("1 10", sql("TABLE v"), "10 1");
   }
 
+  private void copyChanges(String from, String to) throws Exception {
+    spark
+        .readStream()
+        .table("lake.default." + from + ".changes")
+        .select("id", "kg")
+        .writeStream()
+        .option("checkpointLocation", folder.resolve("from-" + from).toString())
+        .trigger(Trigger.AvailableNow())
+        .toTable(to)
+        .awaitTermination();
+  }
+
+  @Test
+  void twoStreamsThatCopyTablesIntoEachOtherUndoNoWrite() throws Exception {
+    Table table = table("a", Fixtures.KEYED, 1, 10);
+    table("b", Fixtures.KEYED);
+    copyChanges("a", "b");
+    write(table::upsert, 1, 500);
+    catchThrowable(() -> copyChanges("b", "a"));
+    failsToBe("1 500", Fixtures.rows(table), "1 10");
+  }
+
   @Test
   void aValueThatWasCollectedBeforeItsStreamBeganUndoesNoWrite() throws Exception {
     Table table = table("t", Fixtures.KEYED, 1, 10);

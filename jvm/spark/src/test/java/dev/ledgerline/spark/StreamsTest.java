@@ -96,6 +96,24 @@ class StreamsTest extends WithSpark {
     assertThat(sql("TABLE b")).containsExactly("2 20");
   }
 
+  @Test
+  void aSinkThatWasTakenBackToItsStartSkipsNoBatch() throws Exception {
+    Table source = table("a", TableOptions.DEFAULT);
+    final Table sink = table("b", TableOptions.DEFAULT);
+    // An empty batch counts as one that the table has.
+    drain(copy("live"));
+    write(source::append, 1, 10);
+    drain(copy("live"));
+    command("restore b --version 0");
+    sink.resumeJobs(false);
+    write(source::append, 2, 20);
+    assertThatThrownBy(() -> drain(copy("live")))
+        .hasMessageContaining("has no batch of this query");
+    assertThat(sql("TABLE b")).isEmpty();
+    drain(copy("afresh"));
+    assertThat(sql("TABLE b")).containsExactly("1 10", "2 20");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"b", "lake.default.b.changes"})
   void aStreamIntoItsOwnTableUndoesNoWrite(String source) throws Exception {
