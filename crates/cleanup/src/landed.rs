@@ -54,7 +54,7 @@ impl Sweep<'_> {
             let last = head.state.table.mark;
             let dated = match last.time <= then {
                 true => last.version,
-                false => self.logs.view(table, Target::AsOf(then)).await?.mark.version,
+                false => self.dated_by(table, head, then).await?,
             };
             if dated <= fenced
                 || dated == last.version
@@ -69,6 +69,21 @@ impl Sweep<'_> {
             Err(Error::Expired(_) | Error::NotFound(_)) => Ok(0),
             due => due,
         }
+    }
+
+    /// The newest version that is dated by `then`. If the table lay dropped at that time, it is the
+    /// last before the drop.
+    async fn dated_by(&self, table: TableId, head: &Head, then: Time) -> Result<Version> {
+        let gone = match self.logs.view(table, Target::AsOf(then)).await {
+            Err(gone @ Error::NotFound(_)) => gone,
+            view => return Ok(view?.mark.version),
+        };
+        for &version in head.state.table.undone_drops.iter().rev() {
+            if self.logs.view(table, Target::Version(version)).await?.mark.time <= then {
+                return Ok(version.saturating_sub(1));
+            }
+        }
+        Err(gone)
     }
 
     /// Whether a commit is part of a transaction whose verdict had landed by `then`. A table whose

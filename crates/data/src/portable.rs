@@ -5,12 +5,13 @@
 use std::collections::BTreeSet;
 use std::slice::from_ref;
 
-use arrow::datatypes::{DataType, Field as ArrowField, Fields};
+use arrow::datatypes::{DataType, Field as ArrowField, Fields, TimeUnit::Microsecond};
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use ledgerline_format::{
     ColumnId, DataFile, Definition, Field, LiveFile, Location, Result, Type, Value,
 };
+use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::{ConvertedType, Encoding, LogicalType, Repetition, Type as Physical};
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::schema::types::Type as Node;
@@ -24,7 +25,7 @@ use crate::odd_floats::{has_floats, has_odd_floats};
 use crate::types::stored_id;
 use crate::uuid_order::would_mislead;
 use crate::uuids::is_uuid;
-use crate::work::compute;
+use crate::work::{compute, decode};
 use crate::write::{GROUP_BYTES, weight};
 use crate::{Batches, Reader, Shape, WriteOptions};
 
@@ -60,7 +61,12 @@ pub async fn file_form(table: &Definition, file: &DataFile, source: Source) -> R
     };
     let roots = || table.fields.iter().filter_map(|field| origin.find(fields, 0, field));
     let has_floats = roots().any(|root| has_floats(fields[root].data_type()));
-    let fit = |field: &Field| members_fit(origin, fields, 0, from_ref(field));
+    // Some engines go by Arrow's note in the footer, and the others by Parquet's own types.
+    let unnoted = || parquet_to_arrow_schema(footer.metadata.parquet_schema(), None);
+    let unnoted = decode(&footer.source.key, unnoted)?;
+    let fit = |field: &Field| {
+        [fields, unnoted.fields()].iter().all(|it| members_fit(origin, it, 0, from_ref(field)))
+    };
     let misfits = Vec::from_iter(table.fields.iter().filter(|field| !fit(field)));
     Ok(FileForm {
         is_portable: roots().all(is_sound)
@@ -119,15 +125,35 @@ fn members_fit(origin: Origin, stored: &Fields, parent: ColumnId, members: &[Fie
         && found.all(|(index, member)| fits(origin, &stored[index], member))
 }
 
+/// Whether a field is stored as the type that Iceberg specifies for its column.
+///
 /// PyIceberg rounds a filter's number to the file's type, so that must be as wide as the table's.
 fn fits(origin: Origin, stored: &ArrowField, field: &Field) -> bool {
     match (stored.data_type(), &field.kind) {
         (DataType::Dictionary(_, values), _) => {
             fits(origin, &stored.clone().with_data_type(*values.clone()), field)
         }
-        (_, Type::FixedBinary(_)) => is_uuid(stored) == field.uuid,
-        (stored, Type::Int64) => *stored == DataType::Int64,
-        (stored, Type::Float64) => *stored == DataType::Float64,
+        (DataType::FixedSizeBinary(its), Type::FixedBinary(length)) => {
+            its == length && is_uuid(stored) == field.uuid
+        }
+        (DataType::Decimal128(its_precision, its_scale), Type::Decimal { precision, scale }) => {
+            its_precision <= precision && its_scale == scale
+        }
+        (DataType::Timestamp(Microsecond, its_zone), Type::Timestamp { zone, .. }) => {
+            its_zone.is_some() == zone.is_some()
+        }
+        (DataType::Boolean, Type::Boolean)
+        | (
+            DataType::Int8 | DataType::Int16 | DataType::Int32,
+            Type::Int8 | Type::Int16 | Type::Int32 | Type::Uint8 | Type::Uint16,
+        )
+        | (DataType::Int64, Type::Int64)
+        | (DataType::Float32, Type::Float32)
+        | (DataType::Float64, Type::Float64)
+        | (DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View, Type::String)
+        | (DataType::Binary | DataType::LargeBinary | DataType::BinaryView, Type::Binary)
+        | (DataType::Date32, Type::Date)
+        | (DataType::Time64(Microsecond), Type::Time(_)) => true,
         (DataType::Struct(stored), Type::Struct(members)) => {
             members_fit(origin, stored, field.id, members)
         }
@@ -138,9 +164,9 @@ fn fits(origin: Origin, stored: &ArrowField, field: &Field) -> bool {
                 .all(|(stored, part)| fits(origin, stored, part)))
         }
         (stored, Type::List(item) | Type::FixedList(item, _)) => {
-            item_of(stored).is_none_or(|stored| fits(origin, &stored, item))
+            item_of(stored).is_some_and(|stored| fits(origin, &stored, item))
         }
-        _ => true,
+        _ => false,
     }
 }
 
@@ -215,7 +241,6 @@ fn is_portable(node: &Node, has_ids: bool) -> bool {
 fn has_odd_note(kind: &DataType) -> bool {
     match kind {
         DataType::Timestamp(_, Some(zone)) => !matches!(&**zone, "UTC" | "+00:00"),
-        DataType::Decimal32(..) | DataType::Decimal64(..) | DataType::Decimal256(..) => true,
         DataType::Struct(fields) => fields.iter().any(|field| has_odd_note(field.data_type())),
         DataType::Map(entries, _) => has_odd_note(entries.data_type()),
         DataType::Dictionary(_, values) => has_odd_note(values),

@@ -86,7 +86,9 @@ pub fn is_reserved(uri: &str) -> bool {
 
 /// Engines keep markers and unfinished work under such names. `_day=1` is a partition.
 pub fn is_hidden(name: &str) -> bool {
-    name.starts_with('.') || (name.starts_with('_') && !name.contains('='))
+    name.starts_with('.')
+        || (name.starts_with('_') && !name.contains('='))
+        || name.ends_with("._COPYING_")
 }
 
 /// Whether a path within the imported folder is hidden, or is a note for people.

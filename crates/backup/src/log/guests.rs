@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use ledgerline_bucket::{Creation, Hedging, Objects};
 use ledgerline_format::backup::{Cleaning, staged_key};
-use ledgerline_format::{Action, Error, LogId, Operation, Position, Record, Result, State, layout};
+use ledgerline_format::{Action, Definition, Error, LogId, Operation, Position, Record, Result, State, layout};
 
 use super::{LogCopy, cleaning_after};
 
@@ -42,7 +42,7 @@ pub async fn stage_if_alike(
     Ok(true)
 }
 
-/// Whether a backup still has all its rows, versions, pins and places after this record.
+/// Whether a backup still has all its rows, columns, versions, pins and places after this record.
 pub fn only_adds(record: &Record, state: &State) -> bool {
     // A drop is also a change in its table's log.
     let Record::Accepted { action, .. } = record else { return true };
@@ -50,7 +50,11 @@ pub fn only_adds(record: &Record, state: &State) -> bool {
         Action::Change(change) => match change.operation {
             Operation::Create | Operation::Undrop | Operation::Compact | Operation::Resolve => true,
             Operation::Append | Operation::Import => {
-                change.remove.is_empty() && change.kill.is_none() && change.by_key.is_none()
+                let definitions = state.table.definition.as_ref().zip(change.definition.as_ref());
+                change.remove.is_empty()
+                    && change.kill.is_none()
+                    && change.by_key.is_none()
+                    && definitions.is_none_or(|(now, next)| keeps_all_of(now, next))
             }
             _ => false,
         },
@@ -58,7 +62,9 @@ pub fn only_adds(record: &Record, state: &State) -> bool {
             fence.oldest <= state.fence.oldest && fence.checkpoint <= state.fence.checkpoint
         }
         Action::Swept(_) => cleaning_after(record, state) == Cleaning::Nothing,
+        Action::Namespace(edit) => edit.from.is_none(),
         Action::Nothing
+        | Action::Require(_)
         | Action::Checkpoint(_)
         | Action::Redate(_)
         | Action::Fill(_)
@@ -69,4 +75,11 @@ pub fn only_adds(record: &Record, state: &State) -> bool {
         | Action::Reserve(_) => true,
         _ => false,
     }
+}
+
+/// Whether a later definition has every field by its name, and keeps versions for as long.
+fn keeps_all_of(now: &Definition, next: &Definition) -> bool {
+    next.keeps_names_of(now.revision)
+        && next.replaced_at == now.replaced_at
+        && next.retention >= now.retention
 }

@@ -134,8 +134,8 @@ impl Load {
             Ok(files::Input::new(context, it.clone(), &self.dialect)?.noting_omissions(keeps))
         });
         let (mut inputs, mut schema) = (inputs.collect::<Result<Vec<_>>>()?, table.schema().await?);
-        for input in inputs.iter_mut().filter(|_| self.merge_schema) {
-            schema = input.with_new_columns(&schema).await?;
+        if self.merge_schema {
+            schema = files::with_new_columns(&mut inputs, &schema).await?;
         }
         Ok((table, files::rows(inputs, schema).merge_schema(self.merge_schema)))
     }

@@ -6,6 +6,7 @@ mod dialect;
 mod header;
 mod json;
 mod nesting;
+mod new_columns;
 mod records;
 mod source;
 
@@ -21,6 +22,7 @@ use ledgerline::{Batches, Error, Result, Rows};
 use ledgerline_data::{RangeIndex, decode, foreign, from_text, loosened, read_local, uuids};
 
 pub use self::dialect::Dialect;
+pub use self::new_columns::with_new_columns;
 use self::source::Source;
 pub use self::source::extension;
 use crate::Progress;
@@ -100,22 +102,6 @@ impl Input {
             );
         }
         Ok(typed.into())
-    }
-
-    /// `known`, and after its own the columns and nested fields that only this file has.
-    /// Those that have no value in it have no type yet.
-    pub async fn with_new_columns(&mut self, known: &Schema) -> Result<SchemaRef> {
-        let own = self.columns(known).await?;
-        foreign::check_spellings(known.fields(), own.fields())
-            .map_err(|why| self.source.bad(why))?;
-        // Text must not be rounded for a column that this file widens.
-        let yields: fn(&DataType, &DataType) -> bool = match self.kind {
-            Kind::Parquet | Kind::Arrow => {
-                |a, b| a.is_null() || (a, b) == (&DataType::Float32, &DataType::Float64)
-            }
-            _ => |known, _| known.is_null(),
-        };
-        Ok(Schema::new(foreign::union(known.fields(), own.fields(), yields)).into())
     }
 
     async fn columns(&mut self, table: &Schema) -> Result<SchemaRef> {
