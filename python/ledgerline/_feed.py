@@ -31,7 +31,7 @@ def feed(
     convert = _left_out.stream if keeps else partial(_convert.stream, for_sql=for_sql)
     try:
         try:
-            for stream in _streams(rows, table, needs_all, convert):
+            for stream in _streams(call, rows, table, needs_all, convert):
                 call.give(stream, may_change)
         except CommitUnknownError as error:
             # Nothing is sent before the last row. To resolve it would pass for word of this call.
@@ -49,6 +49,7 @@ def feed(
 
 
 def _streams(
+    call: _native.Feed,
     rows: Any,
     table: _native.Table | None,
     needs_all: bool,
@@ -57,6 +58,8 @@ def _streams(
 ) -> Iterator[object]:
     """Whatever is lazy is iterated here, so that its exceptions reach the caller as they are."""
     _spent.claim(rows, needs_all)
+    if _convert.is_reader(rows) and rows in _spent.sources:
+        call.note_origin(_spent.sources[rows])
     if isinstance(rows, Mapping) and not hasattr(rows, "__arrow_c_stream__"):
         rows = {name: _spent.listed(values) for name, values in rows.items()}
     if not (_convert.is_reader(rows) if is_part else _convert.has_parts(rows)):
@@ -64,4 +67,4 @@ def _streams(
         yield convert(rows)
         return
     for part in rows:
-        yield from _streams(part, table, needs_all, convert, is_part=True)
+        yield from _streams(call, part, table, needs_all, convert, is_part=True)

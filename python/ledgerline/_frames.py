@@ -63,11 +63,28 @@ def relation(scan: Scan, connection: duckdb.DuckDBPyConnection) -> duckdb.DuckDB
 
 def _is_misfiltered(kind: pyarrow.DataType) -> bool:
     """pyarrow orders NaN and -0.0 otherwise, is given times cut to microseconds, and no UUIDs.
-    It takes a list of integers for signed ones."""
+    A time with a zone is cut to its column's unit. It takes a list of integers for signed ones."""
     children = (kind.field(at).type for at in range(kind.num_fields))
-    is_fine = not pyarrow.types.is_floating(kind) and getattr(kind, "unit", None) != "ns"
+    unit = getattr(kind, "unit", "us")
+    is_cut = unit == "ns" or (unit != "us" and getattr(kind, "tz", None) is not None)
+    is_fine = not pyarrow.types.is_floating(kind) and not is_cut
     is_refused = isinstance(kind, pyarrow.UuidType) or pyarrow.types.is_uint64(kind)
     return not is_fine or is_refused or any(map(_is_misfiltered, children))
+
+
+def _as_duckdb_holds(field: pyarrow.Field) -> pyarrow.Field:
+    """DuckDB cuts the nanoseconds off a time with a zone. A cast fails if that would lose any."""
+    kind, types = field.type, pyarrow.types
+    parts = [_as_duckdb_holds(kind.field(at)) for at in range(kind.num_fields)]
+    if types.is_timestamp(kind) and kind.tz and kind.unit == "ns":
+        kind = pyarrow.timestamp("us", kind.tz)
+    elif types.is_struct(kind):
+        kind = pyarrow.struct(parts)
+    elif types.is_map(kind):
+        kind = pyarrow.map_(*parts[0].type)
+    elif parts:
+        kind = pyarrow.list_(parts[0], getattr(kind, "list_size", -1))
+    return field.with_type(kind)
 
 
 class Dataset(pyarrow.dataset.Dataset):  # type: ignore[misc]
@@ -78,15 +95,17 @@ class Dataset(pyarrow.dataset.Dataset):  # type: ignore[misc]
 
     @property
     def schema(self) -> pyarrow.Schema:
-        return self._scan.schema
+        return pyarrow.schema(map(_as_duckdb_holds, self._scan.schema))
 
     def scanner(self, columns: list[str] | None = None, filter: object = None, **_: Any) -> Any:
-        schema = self.schema
+        schema = self._scan.schema
         wanted = schema.names if columns is None else columns
         where, tested = (None, []) if filter is None else _pushdown.of_arrow(filter, schema)
         source = pyarrow.RecordBatchReader.from_stream(
             _narrow(self._scan, [*wanted, *tested], where)
         )
+        held = pyarrow.schema(map(_as_duckdb_holds, source.schema))
+        source = source if held == source.schema else source.cast(held)
         return pyarrow.dataset.Scanner.from_batches(source, columns=wanted, filter=filter)
 
 

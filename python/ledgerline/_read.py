@@ -15,7 +15,7 @@ from ._convert import Rows
 from ._feed import feed
 from ._interrupts import names_commits
 from ._records import Pin, Settings
-from ._spent import begun, spent
+from ._spent import begun, sources, spent
 from .errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -82,6 +82,7 @@ class Result:
         rows = itertools.chain(batches(), iter(check_end, None))
         reader = pyarrow.RecordBatchReader.from_batches(self.schema, rows)
         itself = weakref.ref(reader)
+        sources[reader] = self._source
         return reader
 
     def to_pandas(self, **options: Any) -> pandas.DataFrame:

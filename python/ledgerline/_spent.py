@@ -11,13 +11,15 @@ import weakref
 from collections.abc import Iterator
 from typing import Any
 
-from . import _convert
+from . import _convert, _native
 from .errors import InvalidInputError
 
 spent: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
 """By id, the sources that a write has taken, and our own readers that were read to their end."""
 begun: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
 """Our own readers that have given a batch."""
+sources: weakref.WeakKeyDictionary[Any, _native.Source] = weakref.WeakKeyDictionary()
+"""What each of our own readers reads."""
 _held: dict[int, object] = {}
 """Spent sources that allow no weak reference, such as Python's own iterators."""
 

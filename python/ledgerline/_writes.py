@@ -62,7 +62,8 @@ class RowWrites(ABC, Generic[Outcome]):
 
         Columns that it leaves out keep their values, unless `missing` is `"null"`. It reads the old
         rows only if those columns may hold any. Of two that race, the later version wins. With
-        `since`, it is refused if any of its keys has changed after that version.
+        `since`, it is refused if any of its keys has changed after that version. A scan or a query
+        of this table brings the version that it reads as `since`, unless it names one.
         """
         to = _since(self._to(writer, sequence, epoch, labels), since)
         return self._write(to.upsert(str(missing), merge_schema), rows, keeps=missing == "keep")
@@ -149,7 +150,8 @@ class RowWrites(ABC, Generic[Outcome]):
         """Replaces the rows that meet a SQL condition, or all. The new rows must meet it too.
 
         A stream or an iterator that gives no rows is refused without `allow_empty`, because one
-        that was read already gives none either.
+        that was read already gives none either. A scan or a query of this table that names no
+        version is refused if the rows to be replaced have changed since it was made.
         """
         to = self._to(writer, sequence, epoch, labels)
         allow_empty = allow_empty or _convert.is_rereadable(rows)

@@ -11,7 +11,7 @@ use std::task::Poll;
 use arrow::array::RecordBatch;
 use futures::future::{self, BoxFuture};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
-use ledgerline::{Error, Rows};
+use ledgerline::{Error, Origins, Rows};
 use ledgerline_ffi::{Receiver, copy};
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
@@ -38,6 +38,7 @@ struct Call {
     slot: Arc<Mutex<Slot>>,
     work: BoxFuture<'static, Result<Outcome, Error>>,
     receiver: Receiver,
+    origins: Origins,
 }
 
 /// A call that is under way. One that fails is dropped, so it never takes half its rows for all.
@@ -55,8 +56,9 @@ impl Feed {
     {
         let slot = Arc::new(Mutex::default());
         let outcome = |value: T| Box::new(|py: Python<'_>| value.into_py_any(py)) as Outcome;
-        let work = call(Rows::stream(rows_from(slot.clone()))).map_ok(outcome).boxed();
-        let call = Call { slot, work, receiver: Receiver::default() };
+        let rows = Rows::stream(rows_from(slot.clone()));
+        let (origins, work) = (rows.origins().clone(), call(rows).map_ok(outcome).boxed());
+        let call = Call { slot, work, receiver: Receiver::default(), origins };
         Self { call: Local::new(Mutex::new(Some(call))), with_schemas: false }
     }
 
@@ -90,6 +92,7 @@ impl Feed {
         let _for_destructors = Threads::get(py)?.runtime.enter();
         let mut call = self.take()?;
         if let Ok(source) = rows.cast::<Source>() {
+            source.get().note_in(&call.origins)?;
             // Read directly, so that its errors keep their types.
             let mut batches = source.get().batches()?;
             if self.with_schemas {
@@ -111,6 +114,11 @@ impl Feed {
         }
         *lock(self.call.get()?) = Some(call);
         Ok(())
+    }
+
+    /// Says that some of the rows that it is given as streams come from this source.
+    fn note_origin(&self, source: &Source) -> PyResult<()> {
+        lock(self.call.get()?).iter().try_for_each(|call| source.note_in(&call.origins))
     }
 
     /// Says that there are no more rows, and gives the call's result.

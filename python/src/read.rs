@@ -6,7 +6,7 @@ use arrow::error::ArrowError;
 use arrow::ipc::reader::read_footer_length;
 use arrow::ipc::root_as_footer;
 use futures::{StreamExt, TryStreamExt, future, stream};
-use ledgerline::{Batches, Changes, Scan, TableView};
+use ledgerline::{Batches, Changes, Origins, Scan, TableView};
 use ledgerline_data::memory::Allowance;
 use ledgerline_data::uuids::with_uuids_spelt;
 use ledgerline_expr::sql;
@@ -97,6 +97,16 @@ impl Source {
             Origin::Changes(changes) => Ok(changes),
             _ => Err(invalid("these are no changes")),
         }
+    }
+
+    /// Notes the versions whose rows it gives. Changes are not the rows of any one.
+    pub fn note_in(&self, origins: &Origins) -> PyResult<()> {
+        match self.origin.get()? {
+            Origin::Scan(scan) => origins.note(scan.view()),
+            Origin::Sql(it) => it.answer.note_in(origins).map_err(raise)?,
+            Origin::Changes(_) => {}
+        }
+        Ok(())
     }
 
     pub fn batches(&self) -> PyResult<Batches> {

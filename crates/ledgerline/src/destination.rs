@@ -8,6 +8,7 @@ use bytes::Bytes;
 use ledgerline_data::{Shape, define, evolve};
 use ledgerline_format::{DataFile, codec};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::draft::{Draft, Replacing};
 use crate::stage::Stager;
@@ -38,6 +39,12 @@ struct Sendable {
 }
 
 codec::kinds!(b'd' => Sendable);
+
+/// A hash of what a replace decides about its files: their revision, and what each id stands for.
+pub(crate) fn layout_of(definition: &Definition) -> u64 {
+    let Definition { replaced_at, fields, key, partition_by, .. } = definition;
+    xxh3_64(&serde_json::to_vec(&(replaced_at, fields, key, partition_by)).unwrap_or_default())
+}
 
 impl Table {
     /// The table with its latest columns, for a job's workers to stage rows for.
@@ -91,6 +98,7 @@ impl TableView {
         view.definition = shape.definition().clone();
         let mut view = Self::new(self.table().clone(), view);
         (view.overlay, view.reads) = (self.overlay.clone(), self.reads.clone());
+        view.is_named = self.is_named;
         Ok(view)
     }
 }
@@ -114,9 +122,11 @@ impl Destination {
     /// The same, for rows that come from other tables. A replace is refused if what they have
     /// searched in a serializable one has changed.
     pub async fn fill_from(&self, sources: &[Searched], rows: impl Into<Rows>) -> Result<Commit> {
-        let files = self.stage(rows).await?.files;
+        let rows: Rows = rows.into();
+        let (origins, files) = (rows.origins.clone(), self.stage(rows).await?.files);
         let others = sources.iter().filter(|it| it.table().id != self.table.id);
-        self.create_with(files, others.map(Searched::draft).collect()).await
+        let to = origins.oldest_of(&self.table).into_iter().fold(self.clone(), Self::having_read);
+        to.create_with(files, others.map(Searched::draft).collect()).await
     }
 
     /// Its table.
@@ -145,7 +155,17 @@ impl Destination {
     pub async fn stage(&self, rows: impl Into<Rows>) -> Result<Staged> {
         let rows = rows.into();
         let staged = self.stager().await?.stage(rows, |_, _| Ok(())).await?;
-        Ok(Staged { by: Some(self.table.lake.handle()), ..staged })
+        Ok(self.own(staged))
+    }
+
+    /// Marks rows that it has just uploaded.
+    pub(crate) fn own(&self, staged: Staged) -> Staged {
+        Staged { by: Some(self.table.lake.handle()), layout: self.layout(), ..staged }
+    }
+
+    /// Present if it is for a replace.
+    pub(crate) fn layout(&self) -> Option<u64> {
+        self.replaces.map(|_| layout_of(self.definition()))
     }
 
     /// As [`Table::stage_changes`].
@@ -155,7 +175,7 @@ impl Destination {
         deleted: Option<&str>,
     ) -> Result<Staged> {
         let rows = rows.into();
-        self.table.stage_by_key(self.stager().await?, rows, deleted).await
+        Ok(self.own(self.table.stage_by_key(self.stager().await?, rows, deleted).await?))
     }
 
     pub(crate) async fn create_with(

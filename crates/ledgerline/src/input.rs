@@ -1,5 +1,7 @@
 //! The rows that callers hand in.
 
+mod origins;
+
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,9 +12,10 @@ use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use ledgerline_data::Batches;
 use parking_lot::Mutex;
 
+pub use self::origins::Origins;
 use crate::alter::is_out_of_date;
 use crate::draft::omissions::Missing;
-use crate::{Result, invalid};
+use crate::{Result, Scan, invalid};
 
 /// The most that is kept of a write's rows, in case it must be made again.
 const KEPT_BYTES: usize = 64 << 20;
@@ -27,6 +30,7 @@ pub struct Rows {
     may_be_empty: bool,
     pub(crate) missing: Missing,
     pub(crate) merges_schema: bool,
+    pub(crate) origins: Origins,
 }
 
 impl Rows {
@@ -57,6 +61,12 @@ impl Rows {
         Self { merges_schema, ..self }
     }
 
+    /// Where to note the versions that they are read from. A change by key of one of those tables is
+    /// then refused if its keys have changed since, and an overwrite if its range has.
+    pub fn origins(&self) -> &Origins {
+        &self.origins
+    }
+
     /// The same rows, which end in an error if they are none and must not be.
     pub(crate) fn for_overwrite(self) -> Self {
         let Self { mut batches, may_be_empty: mut may_end, .. } = self;
@@ -66,7 +76,7 @@ impl Rows {
             let is_refused = next.is_none() && !std::mem::replace(&mut may_end, true);
             Poll::Ready(if is_refused { Some(Err(invalid(NO_ROWS))) } else { next })
         }));
-        rows.merge_schema(self.merges_schema)
+        Self { origins: self.origins, ..rows.merge_schema(self.merges_schema) }
     }
 
     /// Makes a write, and makes it again if it went by a definition that was out of date.
@@ -108,7 +118,16 @@ impl Rows {
 
 impl From<Batches> for Rows {
     fn from(batches: Batches) -> Self {
-        Self { batches, may_be_empty: false, missing: Missing::Keep, merges_schema: false }
+        let (missing, origins) = (Missing::Keep, Origins::default());
+        Self { batches, may_be_empty: false, missing, merges_schema: false, origins }
+    }
+}
+
+impl From<&Scan> for Rows {
+    fn from(scan: &Scan) -> Self {
+        let rows = Self::from(scan.stream()).allow_empty(true);
+        rows.origins.note(scan.view());
+        rows
     }
 }
 

@@ -89,7 +89,7 @@ pub use dropped::DroppedTable;
 pub use edit::{Edit, Editing};
 pub use history::HistoryEntry;
 pub use index::Fleeting;
-pub use input::Rows;
+pub use input::{Origins, Rows};
 pub use lake::{Lake, Options, address};
 pub use ledgerline_backup::{Backup, BackupOptions, BackupReport};
 pub use ledgerline_bucket::Surroundings;

@@ -91,6 +91,6 @@ impl Lake {
             let view = cleanup::view_of_pin(self.logs(), named, id, version).await?;
             Result::<_>::Ok((name, view))
         });
-        Ok(self.snapshot_of(views.buffer_unordered(TABLES_AT_ONCE).try_collect().await?))
+        Ok(self.snapshot_of(views.buffer_unordered(TABLES_AT_ONCE).try_collect().await?).named())
     }
 }

@@ -27,7 +27,8 @@ impl Lake {
         names: Option<&[String]>,
         as_of: Option<Time>,
     ) -> Result<Snapshot> {
-        Ok(self.snapshot_of(self.writer().snapshot(names, as_of).await?))
+        let snapshot = self.snapshot_of(self.writer().snapshot(names, as_of).await?);
+        Ok(if as_of.is_some() { snapshot.named() } else { snapshot })
     }
 
     /// The latest, in the true order of other processes' writes, whatever their clocks say.
@@ -83,6 +84,12 @@ impl Lake {
 }
 
 impl Snapshot {
+    /// The same, as one that was asked for by a time or a pin.
+    pub(crate) fn named(mut self) -> Self {
+        self.tables.values_mut().for_each(|view| view.is_named = true);
+        self
+    }
+
     /// Its lake.
     pub fn lake(&self) -> &Lake {
         &self.lake

@@ -15,6 +15,7 @@ use ledgerline_format::{DataFile, KeySet, Location, Premise};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::destination::layout_of;
 use crate::draft::omissions::{Missing, Omissions, loosened};
 use crate::draft::premise::rounded;
 use crate::draft::staged::StagedKeys;
@@ -49,6 +50,10 @@ pub struct Staged {
     /// What its commit must find true of the table's definition.
     #[serde(default, skip_serializing_if = "Premise::is_empty")]
     pub(crate) premise: Premise,
+    /// Present if it was staged for a replace: the [layout](layout_of) that its files have. Until that
+    /// is saved, another change of the table may give the same ids to other columns.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) layout: Option<u64>,
 }
 
 /// A change by key or of columns has a kind of its own, so that no older release takes it for a plain append.
@@ -62,7 +67,8 @@ impl Staged {
     /// Files that this table's handle has uploaded.
     pub(crate) fn of(table: &Table, files: Vec<DataFile>) -> Self {
         let (by, premise) = (Some(table.lake.handle()), Premise::default());
-        Self { table: table.id, files, by, keys: None, by_key: None, grown: None, premise }
+        let (keys, by_key, grown, layout) = Default::default();
+        Self { table: table.id, files, by, keys, by_key, grown, premise, layout }
     }
 
     /// How many rows it holds.
@@ -90,7 +96,20 @@ impl Staged {
 
 impl Table {
     /// Fails unless these rows were uploaded to this lake. A copy of it has tables with the same ids.
+    ///
+    /// Rows that were staged for a replace are refused until that very replace has been saved.
     pub(crate) async fn check_staged(&self, staged: &[Staged]) -> Result<()> {
+        let layouts = || staged.iter().filter(|it| it.table == self.id).filter_map(|it| it.layout);
+        if layouts().next().is_some() {
+            let saved = layout_of(&*Box::pin(self.definition()).await?);
+            if layouts().any(|it| it != saved) {
+                return Err(invalid(format!(
+                    "these rows were staged for a replace of {:?} that has not been saved: give \
+                     them to its `create`, or stage them again",
+                    self.name
+                )));
+            }
+        }
         let others =
             staged.iter().filter(|it| it.table == self.id && it.by != Some(self.lake.handle()));
         let looks = Vec::from_iter(others.flat_map(|it| &it.files).map(|file| self.look_for(file)));
@@ -260,8 +279,8 @@ impl Stager {
                 ids.filter(|id| files.iter().any(|it| definition.may_be_filled_in(*id, it)));
             self.premise.lock().filled.extend(filled);
         }
-        let (table, grown, premise) = (self.table.id, self.grown, self.premise.lock().clone());
-        let staged = Staged { table, files, keys, by: None, by_key: None, grown, premise };
+        let (grown, premise) = (self.grown, self.premise.lock().clone());
+        let staged = Staged { keys, by: None, grown, premise, ..Staged::of(&self.table, files) };
         Ok((staged, Arc::new(omissions)))
     }
 

@@ -107,7 +107,10 @@ impl Table {
         if view.table != self.id {
             view.definition.kind().require(Kind::Table, &self.name)?;
         }
-        Ok(TableView::new(Self { id: view.table, retained: None, ..self.clone() }, view))
+        let mut view =
+            TableView::new(Self { id: view.table, retained: None, ..self.clone() }, view);
+        view.is_named = target != Target::Latest;
+        Ok(view)
     }
 
     /// Fixes a version to read. Files are not looked at until the scan is used.
@@ -189,9 +192,11 @@ impl Table {
     }
 
     async fn change_by_key(&self, how: Keyed<'_>, rows: Rows) -> Result<Commit> {
+        let origins = &rows.origins.clone();
         let change = |rows| async move {
-            let mut draft = Draft::alone(self);
-            self.minding_the_key(Box::pin(draft.change_by_key(how, rows, self.since))).await?;
+            let (mut draft, since) =
+                (Draft::alone(self), || self.since.or(origins.oldest_of(self)));
+            self.minding_the_key(Box::pin(draft.change_by_key(how, rows, since))).await?;
             draft::commit_one(draft).await
         };
         self.or_repeat(rows.write(change).await).await

@@ -67,6 +67,8 @@ pub struct TableView {
     pub(crate) reads: Option<Reads>,
     pub(crate) known: Arc<Known>,
     pub(crate) made: Instant,
+    /// Whether it was asked for by a version, a time or a pin, and not as the latest.
+    pub(crate) is_named: bool,
 }
 
 impl TableView {
@@ -84,6 +86,7 @@ impl TableView {
             reads: None,
             known,
             made: Instant::now(),
+            is_named: false,
         }
     }
 

@@ -5,13 +5,17 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{Schema, SchemaRef};
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::datasource::source_as_provider;
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::DataFrame;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
-use ledgerline::{Batches, Result, RowCount};
+use ledgerline::{Batches, Origins, Result, RowCount};
 use ledgerline_data::uuids::marked;
 use ledgerline_expr::language::unwound;
 
 use crate::early::Begun;
+use crate::provider::Provider;
 use crate::running::aside;
 use crate::script::after_writes;
 use crate::stack::with_room;
@@ -78,6 +82,21 @@ impl Answer {
     /// Its columns. A statement with nothing to tell has none.
     pub fn schema(&self) -> &SchemaRef {
         &self.schema
+    }
+
+    /// Notes the versions that its query reads, for a write of its rows.
+    pub fn note_in(&self, origins: &Origins) -> Result<()> {
+        let Some(frame) = &self.query else { return Ok(()) };
+        let note = |plan: &LogicalPlan| {
+            if let LogicalPlan::TableScan(scan) = plan
+                && let Ok(table) = source_as_provider(&scan.source)
+                && let Some(Provider(view)) = table.downcast_ref()
+            {
+                origins.note(view);
+            }
+            Ok(TreeNodeRecursion::Continue)
+        };
+        with_room(|| frame.logical_plan().apply_with_subqueries(note)).map(drop).map_err(failed)
     }
 
     /// Its rows.

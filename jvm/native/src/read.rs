@@ -26,7 +26,8 @@ impl Held for TableView {
 }
 
 /// Rows that are being read. It is empty after a failure, which must not pass for their end.
-pub struct Cursor(Mutex<Option<Batches>>);
+/// Beside them is the version that they are of, if they are a scan's.
+pub struct Cursor(Mutex<Option<Batches>>, pub Option<TableView>);
 
 impl Held for Cursor {
     const NAME: &str = "reader";
@@ -34,7 +35,11 @@ impl Held for Cursor {
 
 impl Cursor {
     pub fn new(batches: Batches) -> Self {
-        Self(Mutex::new(Some(batches.fuse().boxed())))
+        Self(Mutex::new(Some(batches.fuse().boxed())), None)
+    }
+
+    fn of_scan(scan: &Scan) -> Self {
+        Self(Self::new(scan.stream()).0, Some(scan.view().clone()))
     }
 
     /// Holds a split's rows, as the `wanted` columns if there are any, and writes their schema.
@@ -209,13 +214,13 @@ impl Call {
             Self::Open { scan: mut asked, schema } => {
                 let scan = asked.scan()?;
                 schema.write(scan.schema())?;
-                asked.view.hold(Cursor::new(scan.stream()))
+                asked.view.hold(Cursor::of_scan(&scan))
             }
             Self::Get { view: handle, columns, fields, array, schema } => {
                 let (view, keys) = (handle.get()?, array.take(&fields.read()?)?);
                 let scan = caller.wait(async move { view.get(keys, Some(columns)).await })?;
                 schema.write(scan.schema())?;
-                handle.hold(Cursor::new(scan.stream()))
+                handle.hold(Cursor::of_scan(&scan))
             }
             Self::OpenSplit { lake, split, wanted, schema } => {
                 let split = Split::from_bytes(&split.0)?;

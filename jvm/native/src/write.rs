@@ -12,6 +12,7 @@ use crate::edits::Bound;
 use crate::failure::{Result, invalid};
 use crate::feed::Feed;
 use crate::handles::Handle;
+use crate::read::Cursor;
 use crate::runtime::Caller;
 use crate::table::Named;
 use crate::values::{Blob, blob, commit};
@@ -21,14 +22,42 @@ type Work = BoxFuture<'static, ledgerline::Result<Value>>;
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Call {
-    Begin { table: Named, how: How, deleted: Option<String>, missing_as_null: bool },
-    BeginStaging { to: Bound, by_key: bool, deleted: Option<String> },
-    Give { feed: Handle<Feed>, fields: SchemaAt, array: ArrayAt },
-    Finish { feed: Handle<Feed> },
-    Commit { table: Named, staged: Vec<Blob> },
-    MoveOffsets { table: Named, offsets: Offsets },
-    StagedRows { staged: Blob },
-    Restage { to: Bound, staged: Blob, from: Blob },
+    Begin {
+        table: Named,
+        how: How,
+        deleted: Option<String>,
+        missing_as_null: bool,
+        read: Option<Handle<Cursor>>,
+    },
+    BeginStaging {
+        to: Bound,
+        by_key: bool,
+        deleted: Option<String>,
+    },
+    Give {
+        feed: Handle<Feed>,
+        fields: SchemaAt,
+        array: ArrayAt,
+    },
+    Finish {
+        feed: Handle<Feed>,
+    },
+    Commit {
+        table: Named,
+        staged: Vec<Blob>,
+    },
+    MoveOffsets {
+        table: Named,
+        offsets: Offsets,
+    },
+    StagedRows {
+        staged: Blob,
+    },
+    Restage {
+        to: Bound,
+        staged: Blob,
+        from: Blob,
+    },
 }
 
 #[derive(Deserialize)]
@@ -59,10 +88,15 @@ macro_rules! either {
 impl Call {
     pub fn run(self, caller: &mut Caller<'_>) -> Result<Value> {
         match self {
-            Self::Begin { table, how, deleted, missing_as_null } => {
+            Self::Begin { table, how, deleted, missing_as_null, read } => {
                 let to = To(table.table()?, table.joined()?);
                 let missing = if missing_as_null { Missing::Null } else { Missing::Keep };
-                table.lake.hold(Feed::new(|rows| write(to, how, rows.missing(missing), deleted)))
+                // A reader that is closed fails when its rows are asked for.
+                let read = read.and_then(|it| it.get().ok()?.1.clone());
+                table.lake.hold(Feed::new(|rows| {
+                    read.iter().for_each(|view| rows.origins().note(view));
+                    write(to, how, rows.missing(missing), deleted)
+                }))
             }
             Self::BeginStaging { to: bound, by_key, deleted } => {
                 let to = bound.get()?;

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use ledgerline_bucket::{Creation, Hedging, Objects};
 use ledgerline_format::backup::{Cleaning, staged_key};
-use ledgerline_format::{Action, Definition, Error, LogId, Operation, Position, Record, Result, State, layout};
+use ledgerline_format::{
+    Action, Definition, Error, LogId, Operation, Position, Record, Result, State, layout,
+};
 
 use super::{LogCopy, cleaning_after};
 
@@ -77,9 +79,10 @@ pub fn only_adds(record: &Record, state: &State) -> bool {
     }
 }
 
-/// Whether a later definition has every field by its name, and keeps versions for as long.
+/// Whether a later definition has every field by its name, and every setting as it was.
 fn keeps_all_of(now: &Definition, next: &Definition) -> bool {
     next.keeps_names_of(now.revision)
         && next.replaced_at == now.replaced_at
-        && next.retention >= now.retention
+        && (next.retention, next.grace, next.isolation) == (now.retention, now.grace, now.isolation)
+        && now.properties.iter().all(|(name, value)| next.properties.get(name) == Some(value))
 }

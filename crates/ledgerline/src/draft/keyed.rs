@@ -93,14 +93,15 @@ impl Keyed<'_> {
 }
 
 impl Draft {
+    /// It asks for `since` once it has all the rows.
     pub async fn change_by_key(
         &mut self,
         how: Keyed<'_>,
         rows: Rows,
-        since: Option<Version>,
+        since: impl FnOnce() -> Option<Version>,
     ) -> Result<()> {
         let written = how.stage(self.stager().await?, rows).await?;
-        self.add_by_key(written, since).await
+        self.add_by_key(written, since()).await
     }
 
     /// Takes in a change by key whose rows are uploaded: all of it, or after an error none.

@@ -228,10 +228,17 @@ impl Draft {
     }
 
     pub async fn overwrite(&mut self, rows: Rows, filter: Option<Expression>) -> Result<()> {
-        self.view().await?;
+        let (view, origins) = (self.view().await?, rows.origins.clone());
         let stager = self.stager().await?;
         let planned_by = stager.shape.definition().clone();
-        self.overwrite_with(stager.stage_within(filter, rows).await?, planned_by).await
+        let staged = stager.stage_within(filter, rows).await?;
+        Box::pin(origins.check_range(&view, staged.1.as_ref())).await?;
+        self.overwrite_with(staged, planned_by).await
+    }
+
+    /// Whether it has read its table at this version or before, and so is judged from there already.
+    pub fn has_read_by(&self, version: crate::Version) -> bool {
+        self.base.as_ref().is_some_and(|base| base.mark.version <= version)
     }
 
     /// Takes in what [`Stager::stage_within`](crate::stage::Stager::stage_within) gave. `planned_by`

@@ -139,6 +139,13 @@ impl TransactionTable {
     /// Goes by the last definition seen, if it can keep the rows in case that is out of date.
     async fn write_blind(&self, how: Blind, mut rows: Rows) -> Result<()> {
         self.member().await?.draft.check_terms(&self.terms)?;
+        let origins = &rows.origins.clone();
+        let add = |made, kept| async move {
+            let mut member = self.member().await?;
+            let read = origins.oldest_of(&self.table).filter(|it| !member.draft.has_read_by(*it));
+            let terms = Terms { since: self.terms.since.or(read), ..self.terms.clone() };
+            member.add(made, &terms, kept).await
+        };
         if !rows.merges_schema && self.member().await?.may_keep() {
             let copied;
             (rows, copied) = Copied::of(rows).await?;
@@ -146,7 +153,7 @@ impl TransactionTable {
                 let stager = self.member().await?.draft.stager().await?;
                 let made = how.stage(stager, rows).await?;
                 let kept = Some(Kept::Rows(how.clone(), copied.clone()));
-                let added = self.member().await?.add(made, &self.terms, kept).await;
+                let added = add(made, kept).await;
                 if !added.as_ref().is_err_and(is_out_of_date) {
                     return added;
                 }
@@ -154,7 +161,7 @@ impl TransactionTable {
             }
         }
         let made = how.stage(self.stager().await?, rows).await?;
-        self.member().await?.add(made, &self.terms, None).await
+        add(made, None).await
     }
 
     async fn write_by_key(&self, how: Blind, rows: Rows) -> Result<()> {
@@ -209,10 +216,12 @@ impl TransactionTable {
     pub async fn overwrite(&self, rows: impl Into<Rows>, filter: Option<Expression>) -> Result<()> {
         let rows = rows.into().for_overwrite();
         let write = async {
-            self.draft_to_write().await?.view().await?;
+            let view = self.draft_to_write().await?.view().await?;
+            let origins = rows.origins.clone();
             let stager = self.stager().await?;
             let planned_by = stager.shape.definition().clone();
             let staged = stager.stage_within(filter, rows).await?;
+            Box::pin(origins.check_range(&view, staged.1.as_ref())).await?;
             let mut draft = self.draft_to_write().await?;
             draft.overwrite_with(staged, planned_by).await.map(|()| draft.set_terms(&self.terms))
         };

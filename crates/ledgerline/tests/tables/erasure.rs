@@ -741,3 +741,27 @@ async fn a_summary_that_lands_after_the_last_checkpoint_is_erased_too() {
     wait_out(&table, 1, u32::MAX).await;
     assert_eq!(places(&world).await, [].into());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_time_at_which_the_table_lay_dropped_holds_up_no_erasure() {
+    let world = World::new(1);
+    let table = people(&world).await;
+    table.append(emails(&[SECRET])).await.unwrap();
+    table.overwrite(emails(&["kept"]), None).await.unwrap();
+    process(&world).drop_table("people").await.unwrap();
+    sleep((RETENTION_DAYS - 1) * DAY + 12 * HOUR).await;
+    let table = process(&world).undrop_table("people", None).await.unwrap();
+    let vacuum = || table.vacuum(VacuumOptions { full: true, ..VacuumOptions::default() });
+    vacuum().await.unwrap();
+    table.view(Target::Version(1)).await.unwrap();
+
+    sleep(DAY).await;
+    vacuum().await.unwrap();
+    assert!(matches!(table.view(Target::Version(1)).await, Err(Error::Expired(_))));
+    for _ in 0..ERASURE_DAYS {
+        sleep(DAY).await;
+        vacuum().await.unwrap();
+    }
+    assert_eq!(places(&world).await, BTreeSet::new());
+    assert_eq!(table.scan(ScanOptions::default()).await.unwrap().count().await.unwrap(), 1);
+}

@@ -111,3 +111,42 @@ async fn a_write_goes_by_the_columns_that_it_read() {
     assert!(to.check(Arc::new(lacking)).unwrap_err().to_string().contains("\"id\" is missing"));
     to.check(Arc::new(schema())).unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn rows_for_a_replace_are_saved_only_under_its_own_columns() {
+    use ledgerline::{EditPlan, OnConflict, Operation};
+    let world = World::new(1);
+    let table = world.table("t", &[&[(1, 10)]]).await;
+    let now = async || table.view(Target::Latest).await.unwrap();
+    let replacement = async || now().await.replacement(&crate::schema(), |_| ()).await.unwrap();
+    let plan = |operation| EditPlan {
+        operation,
+        range: None,
+        checks_keys: false,
+        on_conflict: OnConflict::Refuse,
+        token: None,
+    };
+    let edits = async |to: &Destination| {
+        vec![to.stage_edits(plan(Operation::Append), rows(&[(2, 20)]).into()).await.unwrap()]
+    };
+    let is_refused = |saved| matches!(saved, Err(Error::InvalidInput(_)));
+
+    let first = replacement().await;
+    let (shares, staged) = (edits(&first).await, first.stage(rows(&[(3, 30)])).await.unwrap());
+    assert!(is_refused(table.commit([Staged::from_bytes(&staged.to_bytes()).unwrap()]).await));
+    let overwrite = plan(Operation::Overwrite);
+    assert!(is_refused(first.commit_edits(overwrite, &now().await, shares.clone()).await));
+    assert!(is_refused(first.create(edits(&now().await.destination()).await).await));
+    table.add_column(&crate::schema().field(1).clone().with_name("lb")).await.unwrap();
+    assert!(is_refused(replacement().await.create(shares).await));
+
+    // An append takes no ids, so the same shares do for another try.
+    let second = replacement().await;
+    let (shares, later) = (edits(&second).await, second.stage(rows(&[(4, 40)])).await.unwrap());
+    table.append(rows(&[(5, 50)])).await.unwrap();
+    assert!(matches!(second.create(shares.clone()).await, Err(Error::Conflict { .. })));
+    replacement().await.create(shares).await.unwrap();
+    assert!(is_refused(table.commit([staged]).await));
+    table.commit([later]).await.unwrap();
+    assert_eq!(latest(&table).await, [(2, 20), (4, 40)]);
+}

@@ -232,8 +232,7 @@ impl Destination {
                 counter.lock().write(shape, rows)
             };
             let rows = Rows::stream(rows.batches.try_filter_map(sort_out));
-            let by = Some(self.table().lake.handle());
-            let added = Staged { by, ..stager.stage(rows, inspect).await? };
+            let added = self.own(stager.stage(rows, inspect).await?);
             let tally = std::mem::take(&mut *counter.lock()).finish();
             Ok(StagedEdits { added, tally })
         })
@@ -341,8 +340,18 @@ impl Destination {
     pub async fn create_from(
         &self,
         mut sources: Vec<Source>,
-        shares: Vec<StagedEdits>,
+        mut shares: Vec<StagedEdits>,
     ) -> Result<Commit> {
+        let (layout, id) = (self.layout(), self.table().id);
+        for StagedEdits { added, .. } in &mut shares {
+            if added.layout.take() != layout && added.table == id && !added.files.is_empty() {
+                return Err(invalid(format!(
+                    "these rows were staged for other columns of {:?}, or before its columns or \
+                     settings changed: stage them again for this replace",
+                    self.table().name()
+                )));
+            }
+        }
         let own = sources.extract_if(.., |(view, ..)| view.table().id == self.table().id);
         let to = own.fold(self.clone(), |to, (view, ..)| to.having_read(view.version()));
         let others = Draft::alone(self.table()).read_sources(sources).await?;

@@ -12,7 +12,7 @@ import org.apache.arrow.vector.types.pojo.Schema;
 /** The rows of a scan or a split. Its failures are those of any other call, and unchecked. */
 final class Cursor extends ArrowReader {
   private final Schema schema;
-  private final Handle handle;
+  final Handle handle;
   private boolean isExhausted;
 
   private Cursor(BufferAllocator allocator, Schema schema, Handle handle) {

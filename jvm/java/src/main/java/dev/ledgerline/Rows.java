@@ -26,8 +26,12 @@ public final class Rows {
   private final Consumer<Feed> source;
   private final boolean missingAsNull;
 
-  private Rows(Consumer<Feed> source, boolean missingAsNull) {
+  /** The library's own reader that gives them, or null. It knows the version that they are of. */
+  private final Handle read;
+
+  private Rows(Consumer<Feed> source, Handle read, boolean missingAsNull) {
     this.source = source;
+    this.read = read;
     this.missingAsNull = missingAsNull;
   }
 
@@ -39,12 +43,15 @@ public final class Rows {
   /** One batch, with the dictionaries of its encoded vectors. */
   public static Rows of(VectorSchemaRoot batch, DictionaryProvider dictionaries) {
     requireNonNull(batch, "batch");
-    return new Rows(feed -> feed.give(batch, dictionaries), false);
+    return new Rows(feed -> feed.give(batch, dictionaries), null, false);
   }
 
   /**
    * The batches that a reader has left, which may be more than fit in memory. A reader serves one
    * write, even if that fails.
+   *
+   * <p>If it reads a scan of the table that is written to, and that named no version, time or pin,
+   * a change by key is refused if one of its keys has changed since the version that was read.
    */
   public static Rows of(ArrowReader reader) {
     requireNonNull(reader, "reader");
@@ -62,6 +69,7 @@ public final class Rows {
             throw new UncheckedIOException(error);
           }
         },
+        reader instanceof Cursor cursor ? cursor.handle : null,
         false);
   }
 
@@ -70,12 +78,13 @@ public final class Rows {
    * values.
    */
   public Rows missingAsNull() {
-    return new Rows(source, true);
+    return new Rows(source, read, true);
   }
 
   /** Hands them to the call that this begins, and gives its result. */
   JsonNode write(Call begin, Handle lake) {
-    try (var feed = new Feed(begin.with("missing_as_null", missingAsNull), lake)) {
+    begin.with("missing_as_null", missingAsNull).with("read", read);
+    try (var feed = new Feed(begin, lake)) {
       source.accept(feed);
       return feed.finish();
     }

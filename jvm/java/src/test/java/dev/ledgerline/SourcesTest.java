@@ -60,6 +60,21 @@ class SourcesTest extends WithLake {
   }
 
   @Test
+  void anUpsertFromItsOwnTableUndoesNoLaterWrite() throws Exception {
+    Table table = keyed("t");
+    table.upsert(pairs(1, 10));
+    try (ArrowReader stale = table.latest().scan().read(allocator)) {
+      table.upsert(pairs(1, 11));
+      assertThatThrownBy(() -> table.upsert(Rows.of(stale))).isInstanceOf(ConflictException.class);
+    }
+    try (ArrowReader fresh = table.latest().scan().read(allocator);
+        ArrowReader named = table.at(1).scan().read(allocator)) {
+      table.upsert(Rows.of(fresh));
+      assertThat(table.upsert(Rows.of(named)).version()).isEqualTo(4);
+    }
+  }
+
+  @Test
   void rowsAreFoundByTheirKeys() {
     Table table = keyed("t");
     table.upsert(pairs(1, 10, 2, 20));

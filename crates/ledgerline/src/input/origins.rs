@@ -1,0 +1,69 @@
+//! The versions from which a write's rows are read, so that it undoes no commit that came after them.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use ledgerline_data::Predicate;
+use ledgerline_format::conflict;
+use parking_lot::Mutex;
+
+use crate::view::filter_of;
+use crate::{Error, Reason, Result, Table, TableView, Version};
+
+/// The versions that some rows come from. Its clones share them, so that whoever streams the rows
+/// can go on adding to it. A write looks at it once it has the last row.
+#[derive(Clone, Debug, Default)]
+pub struct Origins(Arc<Mutex<Vec<TableView>>>);
+
+impl Origins {
+    /// Notes that some rows come from this view. One of a version, a time or a pin that its user
+    /// named does not count, since to write those rows is to go back on purpose.
+    pub fn note(&self, view: &TableView) {
+        if view.is_named {
+            return;
+        }
+        // Only a table's oldest and newest count, and a write may be given any number of scans.
+        let mut views = self.0.lock();
+        let mut own = Vec::from_iter(views.extract_if(.., |it| is_of(it, view.table())));
+        own.push(view.clone());
+        own.sort_by_key(TableView::version);
+        own.drain(1..own.len().max(2) - 1);
+        views.extend(own);
+    }
+
+    /// The oldest version of this table.
+    pub(crate) fn oldest_of(&self, table: &Table) -> Option<Version> {
+        self.0.lock().iter().filter(|it| is_of(it, table)).map(TableView::version).min()
+    }
+
+    /// Fails unless the range that an overwrite replaces has the same rows in each of these
+    /// versions as in the one that it goes by.
+    pub(crate) async fn check_range(
+        &self,
+        base: &TableView,
+        range: Option<&Predicate>,
+    ) -> Result<()> {
+        let Some(oldest) = self.oldest_of(base.table()) else { return Ok(()) };
+        let own =
+            Vec::from_iter(self.0.lock().iter().filter(|it| is_of(it, base.table())).cloned());
+        let newest = own.iter().max_by_key(|it| it.version());
+        let newest = newest.filter(|it| it.version() > base.version()).unwrap_or(base);
+        let (oldest, range) = (oldest.min(base.version()), filter_of(range));
+        if oldest == newest.version() {
+            return Ok(());
+        }
+        let mut batches = pin!(newest.log_view().commits_after(oldest).await?);
+        while let Some(commits) = batches.try_next().await? {
+            if let Some(it) = commits.iter().find(|it| conflict::touches(&it.change, &range)) {
+                let name = base.table().name();
+                return Err(Error::conflict(name, it.mark.version, Reason::ReadChanged));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_of(view: &TableView, table: &Table) -> bool {
+    view.table().id == table.id && view.table().lake.address() == table.lake.address()
+}
