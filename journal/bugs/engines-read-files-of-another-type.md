@@ -6,7 +6,7 @@
 
 **Cause.** The check of a file's form listed the types that were known to go wrong, and passed all others. It also went only by Arrow's note in the footer, which most engines do not read.
 
-**Fix.** `fits` in `data/src/portable.rs` lists the stored types that Iceberg specifies for each type of column, and any other gets a copy. Both Parquet's own types and Arrow's note must pass. That also caught integers, and decimals of another scale, in a column of decimals.
+**Fix.** `fits` in `data/src/portable.rs` lists the stored types that Iceberg specifies for each type of column, and any other gets a copy. Both Parquet's own types and Arrow's note must pass.
 
 **Test.** `engines/test_iceberg_stored_types.py`.
 

@@ -9,7 +9,7 @@ from conftest import run_json
 
 @pytest.fixture
 def load(folder, lake, tmp_path):
-    """Appends files of these extensions and texts, and gives the column `v` in the order of `id`."""
+    """Appends a file for each extension and value, and gives the column `v` in that order."""
     table = lake.create_table("t", pa.schema({"id": pa.int64()}))
 
     def load(*files):

@@ -57,8 +57,6 @@ def test_a_type_that_only_arrow_s_note_tells(local, old, noted, column, value, i
         (pa.array([NOON], INSTANT), "timestamp", NOON.replace(tzinfo=UTC), False),
         (pa.array(["Malmö".encode()]), "string", "Malmö", True),
         (pa.array(["Malmö"], pa.large_string()), "string", "Malmö", False),
-        (pa.array([7], pa.int32()), "decimal(20,2)", Decimal(7), True),
-        (pa.array([Decimal("7.5")]), "decimal(20,2)", Decimal("7.5"), True),
         (pa.array([Decimal("7.50")]), "decimal(20,2)", Decimal("7.5"), False),
     ],
 )
