@@ -166,6 +166,8 @@ impl Change {
             minds_conditions: _,
             premise: _,
             resets: _,
+            restoring: _,
+            resumes: _,
         } = self;
         // In the order in which they take effect.
         let sets = [

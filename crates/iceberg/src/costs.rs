@@ -41,6 +41,11 @@ async fn create(lake: &Lake, name: &str) -> Table {
     table
 }
 
+/// The puts by which queries note the first versions of so many tables. A slow one is sent twice.
+fn notes(tables: usize) -> u64 {
+    tables as u64 * 11 / 10
+}
+
 /// Those of a query of Trino's that begins now.
 async fn query(catalog: &Catalog) -> HeaderMap {
     let mut headers = HeaderMap::new();
@@ -60,7 +65,7 @@ async fn version_loaded(catalog: &Catalog, name: &str, headers: &HeaderMap) -> u
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_crowd_of_queries_beside_300_commits_a_second_makes_at_most_30_puts_a_second() {
+async fn a_crowd_of_queries_beside_300_commits_a_second_shares_at_most_30_puts_a_second() {
     const SECONDS: u64 = 10;
     let (lake, catalog, counted) = lake_and_catalog();
     let (table, acknowledged) = (create(&lake, "t").await, std::cell::Cell::new(0));
@@ -82,7 +87,7 @@ async fn a_crowd_of_queries_beside_300_commits_a_second_makes_at_most_30_puts_a_
     let counts = counted.take_counts();
     waits.sort();
     println!("median {:?}, {counts:?}", waits[waits.len() / 2]);
-    assert!(counts.puts + counts.creates <= 30 * SECONDS, "{counts:?}");
+    assert!(counts.puts + counts.creates <= 30 * SECONDS + notes(waits.len()), "{counts:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -100,7 +105,7 @@ async fn a_query_of_every_tables_columns_makes_a_few_requests_for_each() {
         let counts = counted.take_counts();
         println!("{counts:?}");
         assert!(counts.gets <= 200 * most_gets, "{counts:?}");
-        assert!(counts.puts + counts.creates <= 200 * most_puts, "{counts:?}");
+        assert!(counts.puts + counts.creates <= 200 * most_puts + notes(200), "{counts:?}");
     }
 }
 

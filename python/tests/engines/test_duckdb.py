@@ -5,6 +5,7 @@ import time
 from datetime import UTC, datetime
 
 import duckdb
+import pyarrow.parquet as pq
 import pytest
 from conftest import SCHEMA, ids, rows, wait_until
 from gateway import gateway
@@ -117,28 +118,34 @@ def test_duckdb_finds_frames_and_makes_tables_after_a_load(catalog):
 
 
 @pytest.mark.skipif(not IS_DUCKDB_1, reason="only 1.5 takes a time that it misses for no table")
-def test_what_the_guard_of_duckdb_1s_misses_costs_and_leaves(catalog):
+def test_what_the_guard_of_duckdb_1s_misses_costs(catalog):
+    catalog.lake.create_table("t", SCHEMA).append(rows(1))
+    db = catalog.duckdb(TOKEN)
+    found(db, "t")
+    with pytest.raises(duckdb.Error, match="HTTP 409"):
+        db.execute("CREATE SCHEMA IF NOT EXISTS lake.default")
+    db.execute("CREATE SCHEMA IF NOT EXISTS lake.default")
+
+
+@pytest.mark.xfail(IS_DUCKDB_1, strict=True, raises=AssertionError, reason="it reads the frame's 9")
+def test_duckdb_1_reads_no_frame_for_a_time_after_a_true_miss(catalog):
     table, db = catalog.lake.create_table("t", SCHEMA), catalog.duckdb(TOKEN)
     table.append(rows(1))
     then = datetime.now(UTC)
     time.sleep(0.002)
     table.append(rows(2))
-    # The false error.
     found(db, "t")
-    with pytest.raises(duckdb.Error, match="HTTP 409"):
-        db.execute("CREATE SCHEMA IF NOT EXISTS lake.default")
-    db.execute("CREATE SCHEMA IF NOT EXISTS lake.default")
-    # The wrong answer.
     t = rows(9)  # noqa: F841
     db.execute("DROP TABLE IF EXISTS lake.default.missing")
     past = f"SELECT id FROM lake.default.t AT (TIMESTAMP => TIMESTAMPTZ '{then}')"
-    assert db.execute(past).fetchall() == [(9,)]
+    with contextlib.suppress(duckdb.Error):
+        assert db.execute(past).fetchall() == [(1,)]
 
 
 @pytest.mark.skipif(not IS_DUCKDB_1, reason="only 1.5 takes a time that it misses for no table")
-def test_duckdb_1_reads_a_frame_for_a_time_if_another_cursor_draws_its_refusal(catalog):
-    """The wrong answer. Cursors share a client's id."""
-    table, t = catalog.lake.create_table("t", SCHEMA), rows(9)
+def test_duckdb_1_reads_no_frame_for_a_time_though_another_cursor_is_refused_first(catalog):
+    """Cursors share a client's id."""
+    table, t = catalog.lake.create_table("t", SCHEMA), rows(9)  # noqa: F841
     then = table.append(rows(1)).timestamp
     time.sleep(0.002)
     table.append(rows(2))
@@ -153,7 +160,43 @@ def test_duckdb_1_reads_a_frame_for_a_time_if_another_cursor_draws_its_refusal(c
     with gateway(catalog.url, let_another_go_first) as catalog.url:
         db = catalog.duckdb()
         others.append(db.cursor())
-        assert db.execute(past).fetchall() == [(t["id"][0].as_py(),)]
+        with pytest.raises(duckdb.Error, match="HTTP 409"):
+            db.execute(past)
+    assert not others
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        '"default@pin-clsoe".t',
+        '"default@pin-empty".t',
+        '"default@2020-01-01T00:00:00Z".t',
+        '"default@2027-01-10".t',
+        '"default@v99".t',
+        '"other@v1".t',
+    ],
+)
+def test_duckdb_reads_no_frame_for_a_past_that_is_missing_and_goes_on(catalog, name):
+    catalog.lake.create_table("u", SCHEMA)
+    catalog.lake.snapshot().pin("empty")
+    catalog.lake.create_table("t", SCHEMA).append(rows(1))
+    db, t = catalog.duckdb(), rows(9)  # noqa: F841
+    for _ in range(2):
+        with pytest.raises(duckdb.Error, match="400"):
+            db.execute(f"SELECT id FROM lake.{name}")
+    assert ("default", "t") in db.execute("SELECT schema, name FROM (SHOW ALL TABLES)").fetchall()
+    with pytest.raises(duckdb.CatalogException, match="does not exist"):
+        db.execute("FROM misspelt")
+
+
+def test_duckdb_reads_a_late_pin_and_names_that_have_dots(catalog):
+    saved = catalog.lake.create_table("t", SCHEMA).append(rows(1)).timestamp
+    db, t = catalog.duckdb(), rows(9)  # noqa: F841
+    with pytest.raises(duckdb.Error, match="names no table"):
+        db.execute('FROM lake."default@pin-close.2027".t')
+    catalog.lake.snapshot().pin("close.2027")
+    for when in "pin-close.2027", saved.isoformat(), str(saved), str(saved).replace(".", ","):
+        assert db.execute(f'SELECT id FROM lake."default@{when}".t').fetchall() == [(1,)]
 
 
 def test_duckdb_reads_a_frame_in_place_of_any_table_that_it_misses():
@@ -182,3 +225,14 @@ def test_duckdb_2_stages_a_table_and_saves_all_or_nothing(catalog):
     assert (catalog.lake.tables(), table.version()) == (["a"], 0)
     catalog.duckdb(TOKEN).execute("CREATE TABLE lake.default.t AS SELECT 1 AS id")
     assert ids(catalog.lake.table("t").scan()) == [1]
+
+
+@pytest.mark.xfail(not IS_DUCKDB_1, strict=True, raises=duckdb.Error, reason="an internal error")
+def test_duckdb_reads_a_member_of_a_struct_that_an_imported_file_lacks(catalog, tmp_path):
+    catalog.lake.sql("CREATE TABLE t (id bigint, s struct<x bigint, y bigint>)")
+    catalog.lake.table("t").append([{"id": 2, "s": {"x": 5, "y": 6}}])
+    pq.write_table(rows(1).select(["id"]), tmp_path / "old.parquet")
+    catalog.lake.import_files("t", [tmp_path / "old.parquet"])
+    catalog.restart("--allow-imports", tmp_path)
+    members = catalog.duckdb().execute("SELECT id, s.x FROM lake.default.t").fetchall()
+    assert sorted(members) == [(1, None), (2, 5)]

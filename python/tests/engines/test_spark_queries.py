@@ -86,7 +86,8 @@ def test_statements_that_scan_nothing_hold_no_table_back(spark, catalog):
                 spark.sql(f"SELECT * FROM {name} LIMIT 0")
             while pair.count < 2:
                 pair.add()
-            spark.sql(statement.format(b))
+            # An overwrite shows no scan, so it would answer for the loads above.
+            spark.call("in_new_session" if "OVERWRITE" in statement else "sql", statement.format(b))
             assert ids(pair.tables[1].scan()) == expected, (statement, filled)
 
 
@@ -137,6 +138,7 @@ def test_a_merge_doubles_no_row_of_a_table_without_a_key(spark, catalog, meddler
     table = catalog.lake.create_table("busy", SCHEMA)
     with racing(lambda n: table.append(rows(n))):
         spark.sql(merge.format("busy", ""))
+    table.configure(properties={"ledgerline.blind-appends": "true"})
     with racing(lambda n: catalog.load("busy").append(rows(-1))):
         spark.sql("INSERT INTO lake.default.busy VALUES (-2, 'bern', 1)")
     assert ids(table.scan(where="depot = 'bern'")) == [-7, -2]
