@@ -389,10 +389,11 @@ def test_a_stream_with_no_rows_overwrites_only_with_allow_empty(
 
 def test_rows_that_cannot_be_spent_empty_a_table_without_allow_empty(table):
     none = rows()
-    frames = [none, [none], none.to_pandas(), polars.from_arrow(none), table.scan(where="id > 5")]
-    for empty in [*frames, [], {"id": []}]:
+    for empty in [none, [none], none.to_pandas(), polars.from_arrow(none), [], {"id": []}]:
         table.append(rows(1))
         assert table.overwrite(empty).rows_removed == 1
+    table.append(rows(1))
+    assert table.overwrite(table.scan(where="id > 5")).rows_removed == 1
 
 
 def test_a_reader_among_other_rows_is_refused_too_if_it_is_spent(table):
