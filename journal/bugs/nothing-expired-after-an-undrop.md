@@ -6,7 +6,7 @@
 
 **Cause.** Cleanup asks which version was the latest one retention ago. At a time when the table lay dropped there is none, which it took for version 0.
 
-**Fix.** It then takes the last version before that drop, which has the rows that the undrop brought back.
+**Fix.** It then takes that drop's own version. The version before it was tried first, and left the row in its segment: a dropped table gets a checkpoint at the drop, and the log is trimmed only up to a checkpoint that covers no version after the oldest.
 
 **Test.** `a_time_at_which_the_table_lay_dropped_holds_up_no_erasure`.
 

@@ -71,8 +71,8 @@ impl Sweep<'_> {
         }
     }
 
-    /// The newest version that is dated by `then`. If the table lay dropped at that time, it is the
-    /// last before the drop.
+    /// The newest version that is dated by `then`. If the table lay dropped at that time, it is
+    /// that drop.
     async fn dated_by(&self, table: TableId, head: &Head, then: Time) -> Result<Version> {
         let gone = match self.logs.view(table, Target::AsOf(then)).await {
             Err(gone @ Error::NotFound(_)) => gone,
@@ -80,7 +80,7 @@ impl Sweep<'_> {
         };
         for &version in head.state.table.undone_drops.iter().rev() {
             if self.logs.view(table, Target::Version(version)).await?.mark.time <= then {
-                return Ok(version.saturating_sub(1));
+                return Ok(version);
             }
         }
         Err(gone)

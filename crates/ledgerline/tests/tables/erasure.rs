@@ -749,7 +749,10 @@ async fn a_time_at_which_the_table_lay_dropped_holds_up_no_erasure() {
     table.append(emails(&[SECRET])).await.unwrap();
     table.overwrite(emails(&["kept"]), None).await.unwrap();
     process(&world).drop_table("people").await.unwrap();
-    sleep((RETENTION_DAYS - 1) * DAY + 12 * HOUR).await;
+    sleep(DAY).await;
+    // This leaves a checkpoint at the drop, up to which the log must be trimmed.
+    table.vacuum(VacuumOptions { full: true, ..VacuumOptions::default() }).await.unwrap();
+    sleep(DAY + 12 * HOUR).await;
     let table = process(&world).undrop_table("people", None).await.unwrap();
     let vacuum = || table.vacuum(VacuumOptions { full: true, ..VacuumOptions::default() });
     vacuum().await.unwrap();
@@ -758,6 +761,7 @@ async fn a_time_at_which_the_table_lay_dropped_holds_up_no_erasure() {
     sleep(DAY).await;
     vacuum().await.unwrap();
     assert!(matches!(table.view(Target::Version(1)).await, Err(Error::Expired(_))));
+    assert!(matches!(table.view(Target::Version(2)).await, Err(Error::Expired(_))));
     for _ in 0..ERASURE_DAYS {
         sleep(DAY).await;
         vacuum().await.unwrap();
