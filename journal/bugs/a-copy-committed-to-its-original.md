@@ -18,4 +18,6 @@ A replica that keeps its objects' dates still passes for its original, as it doe
 
 **Test.** `test_a_copy_neither_commits_to_its_original_nor_reads_it`. Simulated lakes have no marker, so their counts of requests lack this get.
 
+At first their relays looked for one too. Those two gets shifted every later random draw, and two scenarios failed: `the_traffic_of_a_tables_relay_does_not_follow_its_readers` on seed 2, and `readers_who_fill_a_relays_link_neither_crowd_out_commits_nor_go_to_the_bucket` on seed 1, where 6 of 1,000 commits took over 3 s. Both pass unchanged without those gets. So they hold by the luck of their seeds, and what they guard is not as sure as they say.
+
 **Cost.** One more get for each process that finds a relay, or two in a lake that began as a backup.

@@ -80,14 +80,15 @@ impl Relays {
         }
     }
 
-    /// What a relay puts in a roster that has `listed`. In a folder, permits tell a copy.
+    /// What a relay puts in a roster that has `listed`. In a folder, permits tell a copy, and bare logs
+    /// have no marker.
     pub(crate) async fn site_to_list(&self, listed: Option<Site>) -> Result<Option<Site>> {
-        if !self.objects.bucket().is_remote() {
+        if !self.objects.bucket().is_remote() || !self.objects.requires_lake() {
             return Ok(None);
         }
         match self.site.get(&self.objects, listed).await? {
             // Release 0.1.0 wrote no marker.
-            None if self.objects.requires_lake() => {
+            None => {
                 self.objects.mark_lake().await?;
                 *self.site.found.lock() = None;
                 self.site.get(&self.objects, listed).await
