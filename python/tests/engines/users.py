@@ -169,7 +169,10 @@ class Guarded:
         self, token: str, method: str, path: str, headers: Json | None = None, **more: Any
     ) -> requests.Response:
         headers = {"authorization": f"Bearer {token}"} | (headers or {})
-        return requests.request(method, f"{self.url}/v1/{path}", headers=headers, **more)
+        with requests.Session() as session:
+            # Its look for proxies walks the environment, which another thread may be changing.
+            session.trust_env = False
+            return session.request(method, f"{self.url}/v1/{path}", headers=headers, **more)
 
     def ask(self, user: str, method: str, path: str, **more: Any) -> requests.Response:
         return self.call(self.issuer.token(user), method, path, **more)
