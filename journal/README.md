@@ -194,6 +194,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [connect-and-debezium.md](connect-and-debezium.md): how Connect follows a database's changes, and what a real Debezium showed.
 - [spark-extension.md](spark-extension.md): an extension for Spark.
 - [all-that-a-write-has-read.md](all-that-a-write-has-read.md): a statement's tables, views and names are all conditions of its commit.
+- [rows-that-know-their-version.md](rows-that-know-their-version.md): checking a write of a table's own rows against the version that they came from.
 - [binding-views.md](binding-views.md): holding a view to what its names meant.
 - [stopped-jobs.md](stopped-jobs.md): what a restore does to the places of jobs.
 - [spark-driver-reads.md](spark-driver-reads.md): what has reached Spark's driver counts as read.

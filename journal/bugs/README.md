@@ -901,3 +901,12 @@ One that is marked open may be so only in part, and its file says which.
 - [An unverified email address named a user](unverified-email-named-a-user.md)
 - [A withdrawn signing key outlived its five minutes](withdrawn-key-outlived-five-minutes.md)
 - [A writer's names kept an erased row in the bucket](writers-names-kept-an-erased-row.md)
+- [A write from a DuckDB relation lacked its first rows](a-duckdb-relation-lost-its-first-rows.md)
+- [A backup through a new endpoint dropped a column, and refused a new namespace](a-guest-dropped-a-backups-column.md)
+- [A write of a table's own rows undid other writes](a-write-of-its-own-rows-undid-others.md)
+- [`to_duckdb` cut zoned times, and the constants that they were compared with](duckdb-cut-zoned-times.md)
+- [Engines were shown files whose stored type was not their column's](engines-read-files-of-another-type.md)
+- [Hadoop's unfinished copies were imported](hadoops-unfinished-copies-were-imported.md)
+- [Nothing expired after an undrop, for as long as the table had been dropped](nothing-expired-after-an-undrop.md)
+- [Rows that were staged for a replace were saved under other columns](rows-for-a-replace-went-under-other-columns.md)
+- [Only the first file decided the type of a new column](the-first-file-typed-a-new-column.md)
