@@ -2,10 +2,10 @@
 
 from __future__ import annotations
 
-import operator
 import socket
 from datetime import timedelta
 from functools import partial
+from itertools import starmap
 from typing import TYPE_CHECKING
 
 from . import _convert, _native
@@ -38,7 +38,7 @@ class Subscription:
         taken: list[_native.Source | None] = []
         try:
             # A signal's handler may raise as a call returns, which would lose a plain result.
-            taken.extend(map(operator.call, [self._ungiven.pop if self._ungiven else wait]))
+            taken.extend(starmap(self._ungiven.pop if self._ungiven else wait, [()]))
             return None if taken[0] is None else Changes(self._lake, taken[0])
         except BaseException:
             if taken and taken[0] is not None:
