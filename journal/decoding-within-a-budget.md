@@ -27,5 +27,5 @@ Waiting any earlier would let a later row group hold what the first needs. A mer
 ## What is left
 
 - Light row groups take no turn, so many uploads at once can still fill a catalog.
-- A list of texts from a dictionary counts as if each item were the longest, so one very long text among very many items can be refused though it would fit.
+- The nulls of a member that a list's items lack [are not weighed](bugs/missing-columns-were-not-weighed.md).
 - A program that is no server has no budget, as before.

@@ -13,7 +13,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use itertools::Itertools;
-use ledgerline_format::{DataFile, Error, Result};
+use ledgerline_format::{DataFile, Error, Field, Result, Type};
 use parquet::file::metadata::RowGroupMetaData;
 use parquet::file::reader::ChunkReader;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -67,10 +67,10 @@ pub fn check(what: &str, bytes: u64, most: u64) -> Result<()> {
         return Ok(());
     }
     Err(invalid(format!(
-        "{what} may take {} MiB to decode, and this server allows {} MiB for that: write shorter \
-         values, pages or commits, or give the server more memory",
+        "{what} may take {} MiB or more to decode, and this server allows {} MiB for that: write \
+         shorter values, pages or commits, or give the server more memory",
         mebibytes(bytes),
-        mebibytes(most)
+        most >> 20
     )))
 }
 
@@ -110,7 +110,34 @@ pub struct Weight {
 /// A heavy row group's part of the budget, until it is dropped.
 pub type Turn = Option<SemaphorePermit<'static>>;
 
+/// What a null of this type takes in a batch.
+fn null_bytes(kind: &Type) -> u64 {
+    match kind {
+        Type::FixedBinary(length) => length.unsigned_abs().into(),
+        Type::FixedList(item, length) => {
+            null_bytes(&item.kind).saturating_mul(length.unsigned_abs().into())
+        }
+        Type::Struct(members) => row_of_nulls(members),
+        Type::Decimal { .. } => 16,
+        _ => 8,
+    }
+}
+
+fn row_of_nulls(fields: &[Field]) -> u64 {
+    fields.iter().map(|it| null_bytes(&it.kind)).fold(0, u64::saturating_add)
+}
+
 impl Weight {
+    /// The same once its rows have these fields. The file at `key` may lack any, and give nulls.
+    pub(crate) fn with_fields(self, key: &str, fields: &[Field]) -> Result<Self> {
+        if !is_on() {
+            return Ok(self);
+        }
+        let row = row_of_nulls(fields);
+        let bytes = self.bytes.max(row.saturating_mul(COPIES_OF_A_ROW));
+        check(key, bytes, most()).map(|()| Self { bytes, row_bytes: self.row_bytes.max(row) })
+    }
+
     /// How many of so many rows may be decoded at once.
     pub fn rows_at_once(self, wanted: usize) -> usize {
         BATCH_BYTES.checked_div(self.row_bytes).map_or(wanted, |it| wanted.min(it.max(1) as usize))
@@ -145,7 +172,7 @@ pub fn weigh(
     }
     for (leaf, ranges) in &ranges.into_iter().chunk_by(|it| it.0) {
         let (column, ranges) = (group.column(leaf), ranges.map(|it| it.1));
-        let pages = decode(key, || pages::Pages::read(file, column, ranges))?;
+        let pages = decode(key, || pages::Pages::read(&**file, column, ranges))?;
         // No page is unpacked before its stated size is known to fit.
         weight.bytes = weight.bytes.saturating_add(pages.held_bytes());
         check(key, weight.bytes, most())?;

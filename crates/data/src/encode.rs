@@ -19,6 +19,7 @@ use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor, TypePtr};
 use crate::conform::{Conform, Origin};
 use crate::dictionaries::is_mostly_distinct;
 use crate::footer::SMALL_FILE_BYTES;
+use crate::held::{TightPages, without_long_ends};
 use crate::odd_floats::{has_odd_floats, without_false_ends};
 use crate::pages::Outline;
 use crate::shape::ROW_ID_FIELD;
@@ -107,7 +108,7 @@ impl Encoder {
             }
         }
         let chunks = writers.into_iter().map(|writer| writer.close().and_then(without_false_ends));
-        chunks.map(|chunk| chunk.map_err(invalid)).collect()
+        chunks.map(|chunk| chunk.and_then(without_long_ends).map_err(invalid)).collect()
     }
 
     /// One for each of Parquet's columns.
@@ -206,7 +207,8 @@ fn factory(
     properties: Arc<WriterProperties>,
 ) -> parquet::errors::Result<ArrowRowGroupWriterFactory> {
     let pattern = OpenFile::new(Vec::new(), root.clone(), properties)?;
-    ArrowRowGroupWriterFactory::try_new(&pattern, schema.clone())
+    let factory = ArrowRowGroupWriterFactory::try_new(&pattern, schema.clone())?;
+    Ok(factory.with_page_store_factory(Arc::new(TightPages)))
 }
 
 /// Row ids, and a column that is the key alone, never repeat. A dictionary is wasted on them.

@@ -28,6 +28,7 @@ pub mod filters;
 mod footer;
 pub mod foreign;
 mod guess;
+mod held;
 mod ids;
 mod int96;
 mod keys;

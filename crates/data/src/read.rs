@@ -409,7 +409,9 @@ impl Group {
         let most_rows = if self.open.reader.is_paced { PACED_ROWS } else { BATCH_ROWS };
         let begin = move || {
             self.open.footer.check_and_keep(self.index, &chunks, &fetched)?;
-            let weight = self.open.footer.weigh(self.index, &chunks, &fetched)?;
+            let OpenFile { footer, reader, .. } = &*self.open;
+            let weight = footer.weigh(self.index, &chunks, &fetched)?;
+            let weight = weight.with_fields(&footer.source.key, &reader.fields)?;
             let first = move || {
                 let most_rows = weight.rows_at_once(most_rows);
                 let decoder = self.decoder(&self.open.roots, fetched, metadata, most_rows)?;

@@ -112,7 +112,7 @@ pub fn longest_in_dictionary(mut rest: &[u8]) -> Option<u64> {
 }
 
 /// What the texts of the longest row come to. They are not copied out of their pages here.
-fn longest_row(
+pub fn longest_row(
     file: &Arc<impl ChunkReader + 'static>,
     column: &ColumnChunkMetaData,
 ) -> Option<u64> {

@@ -4,10 +4,12 @@ import gzip
 import resource
 import uuid
 
+import ledgerline as ll
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from pyiceberg.exceptions import BadRequestError
+from conftest import run_json
+from pyiceberg.exceptions import BadRequestError, ServiceUnavailableError
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.typedef import Record
 
@@ -29,13 +31,13 @@ def parquet(columns, **options):
     return file.getvalue().to_pybytes()
 
 
-def repeated(length, rows):
-    return pa.DictionaryArray.from_arrays(pa.array([0] * rows, pa.int32()), ["x" * length])
+def repeated(length, rows, letter="x"):
+    return pa.DictionaryArray.from_arrays(pa.array([0] * rows, pa.int32()), [letter * length])
 
 
-def commit(guarded, schema, file, rows):
+def send(guarded, schema, file, rows, **first):
     """To a catalog that goes by 512 MB, and ends if it takes 2 GiB."""
-    guarded.lake.create_table("hr.notes", schema).append(pa.Table.from_pylist([{}], schema))
+    guarded.lake.create_table("hr.notes", schema).append(pa.Table.from_pylist([first], schema))
     guarded.lake.grant("write", tables="hr.notes", users="ada")
     server = guarded.serve("--memory-limit", "512MB")
     guarded.url = server.url
@@ -55,7 +57,11 @@ def commit(guarded, schema, file, rows):
     )
     with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
         append.append_data_file(entry)
-    return guarded.lake.table("hr.notes").scan().to_arrow().slice(1)
+    return guarded.lake.table("hr.notes")
+
+
+def commit(guarded, schema, file, rows):
+    return send(guarded, schema, file, rows).scan().to_arrow().slice(1)
 
 
 def test_a_small_file_of_very_long_rows_is_refused(guarded):
@@ -102,3 +108,57 @@ def test_many_short_lists_are_taken(guarded, version):
     lists = pa.ListArray.from_arrays(range(0, 30_000_001, 300), pa.repeat(1, 30_000_000))
     file = parquet({"a": lists}, data_page_version=version)
     assert len(commit(guarded, pa.schema({"a": lists.type}), file, len(lists))) == len(lists)
+
+
+@pytest.mark.parametrize("letter", [b"x", b"\xff"], ids=["dictionaries", "greatest values"])
+def test_rows_that_wait_for_their_file_keep_nothing_long(guarded, letter):
+    columns = dict.fromkeys("abcd", repeated(3 * MIB, 200, letter))
+    file = parquet(columns, dictionary_pagesize_limit=1 << 30)
+    table = send(guarded, pa.schema(dict.fromkeys(columns, pa.binary())), file, 200)
+    start = f"X'{(letter * 2000).hex()}'"
+    assert table.scan(columns=["b"], where=f"b > {start}").count() == 200
+
+
+def test_the_nulls_of_a_column_that_a_file_lacks_are_weighed(guarded):
+    schema = pa.schema({"a": pa.int64(), "b": pa.binary(100_000)})
+    table = send(guarded, schema, parquet({"a": pa.repeat(1, 30_000)}), 30_000)
+    assert table.scan(columns=["a"], where="a = 1").count() == 30_000
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=ServiceUnavailableError,
+    reason="the catalog asks for 3 GB at once, and answers that it failed to allocate memory",
+)
+def test_so_are_those_of_a_member_that_the_items_of_a_list_lack(guarded):
+    member = pa.field("b", pa.int64(), metadata={"PARQUET:field_id": "3"})
+    item = pa.field("element", pa.struct([member]), metadata={"PARQUET:field_id": "2"})
+    file = parquet({"a": pa.array([[{"b": 1}] * 30_000], pa.list_(item))})
+    schema = pa.schema({"a": pa.list_(pa.struct({"b": pa.int64(), "c": pa.binary(100_000)}))})
+    with pytest.raises(BadRequestError, match="to decode, and this server allows"):
+        send(guarded, schema, file, 1, a=[])
+
+
+LINES = pa.array([["x" * 200_000], [f"line {n % 50}" for n in range(5000)], [], None])
+
+
+def test_one_long_text_does_not_count_for_every_item_of_a_list(guarded):
+    schema = pa.schema({"a": LINES.type})
+    assert commit(guarded, schema, parquet({"a": LINES}), 4)["a"].to_pylist() == LINES.to_pylist()
+
+
+def test_nor_does_it_stop_a_maintainer(folder):
+    with ll.open(folder) as lake:
+        table = lake.create_table("t", pa.schema({"a": LINES.type}))
+        for _ in range(40):
+            table.append(pa.table({"a": LINES}))
+    run_json("--lake", folder, "--memory-limit", "512MB", "maintain", "--once")
+    scan = ll.open(folder).table("t").scan()
+    assert len(scan.files()) == 1
+    assert scan.to_arrow()["a"].to_pylist() == LINES.to_pylist() * 40
+
+
+def test_a_list_whose_items_all_are_that_text_is_refused(guarded):
+    lists = pa.ListArray.from_arrays([0, 5000], repeated(200_000, 5000))
+    with pytest.raises(BadRequestError, match="to decode, and this server allows"):
+        send(guarded, pa.schema({"a": pa.list_(pa.string())}), parquet({"a": lists}), 1)

@@ -7,13 +7,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parquet::basic::{Compression, Encoding, Type};
 use parquet::column::page::{Page, PageReader};
+use parquet::data_type::ByteArray;
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::reader::ChunkReader;
 use parquet::file::serialized_reader::SerializedPageReader;
 
+use super::BATCH_BYTES;
 use crate::nesting::{I32, STRUCT, Thrift};
-use crate::width::{fixed_bytes, longest_in_dictionary};
+use crate::width::{fixed_bytes, longest_in_dictionary, longest_row};
 
 /// For a value's two levels.
 const LEVEL_BYTES: u64 = 4;
@@ -124,35 +126,41 @@ pub struct RowBytes {
 }
 
 /// Some pages of one column chunk.
-pub struct Pages<'a, R> {
-    file: &'a Arc<R>,
-    column: &'a ColumnChunkMetaData,
+pub struct Pages {
+    /// Just these pages, one after another.
+    file: Arc<Bytes>,
+    /// As if it were all of that file.
+    column: ColumnChunkMetaData,
     headers: Vec<Header>,
-    is_whole: bool,
 }
 
-impl<'a, R: ChunkReader + 'static> Pages<'a, R> {
+impl Pages {
     /// Unpacks none.
     pub fn read(
-        file: &'a Arc<R>,
-        column: &'a ColumnChunkMetaData,
+        file: &impl ChunkReader,
+        column: &ColumnChunkMetaData,
         ranges: impl Iterator<Item = Range<u64>>,
     ) -> Result<Self> {
-        let (mut headers, mut length) = (Vec::new(), 0);
+        let (mut headers, mut parts) = (Vec::new(), Vec::new());
         for Range { start, end } in ranges {
             let mut bytes = file.get_bytes(start, (end - start) as usize)?;
+            parts.push(bytes.clone());
             while !bytes.is_empty() {
                 headers.push(Header::take(&mut bytes).ok_or_else(malformed)?);
             }
-            length += end - start;
         }
-        Ok(Self { file, column, headers, is_whole: length == column.byte_range().1 })
+        let all = if let [whole] = &parts[..] { whole.clone() } else { parts.concat().into() };
+        let column = (column.clone().into_builder())
+            .set_dictionary_page_offset(None)
+            .set_data_page_offset(0)
+            .set_total_compressed_size(all.len() as i64);
+        Ok(Self { file: Arc::new(all), column: column.build()?, headers })
     }
 
     /// What a decoder holds of them at once.
     pub fn held_bytes(&self) -> u64 {
         let held = |it: &Header| match (it.kind, it.encoding) {
-            (DICTIONARY, _) => it.bytes() * 2 + it.values * fixed_bytes(self.column),
+            (DICTIONARY, _) => it.bytes() * 2 + it.values * fixed_bytes(&self.column),
             (_, DELTA_LENGTHS | DELTA_PREFIXES) => it.bytes() * COPIES_OF_A_PAGE + it.values * 8,
             _ => it.bytes() * COPIES_OF_A_PAGE,
         };
@@ -182,35 +190,50 @@ impl<'a, R: ChunkReader + 'static> Pages<'a, R> {
             }
             _ => 0,
         };
-        let each = |it: &Header| {
+        let each_with = |repeated: u64, it: &Header| {
             let text = match it.encoding {
                 _ if !is_text => 0,
                 PLAIN_DICTIONARY | RLE_DICTIONARY => repeated,
                 DELTA_PREFIXES => it.bytes(),
                 _ => it.bytes() / it.values.max(1),
             };
-            text + fixed_bytes(self.column) + LEVEL_BYTES
+            text + fixed_bytes(&self.column) + LEVEL_BYTES
         };
+        let each = |it: &Header| each_with(repeated, it);
         let data = || self.headers.iter().filter(|it| matches!(it.kind, DATA | DATA_V2));
         let all = data().map(|it| each(it).saturating_mul(it.values)).fold(0, u64::saturating_add);
         let is_list = self.column.column_descr().max_rep_level() > 0;
         let has_lengths = data().any(|it| matches!(it.encoding, DELTA_LENGTHS | DELTA_PREFIXES));
         let mut longest = if is_list { all } else { data().map(each).max().unwrap_or_default() };
-        if self.is_whole && (has_lengths || is_list && all > few) {
-            let (mut rows, mut pages) = (Rows::default(), data());
-            for page in
-                self.unpacked()?.filter(|it| !it.as_ref().is_ok_and(Page::is_dictionary_page))
+        if has_lengths || is_list && all > few {
+            let of_lists = self.longest_list(data().map(each))?;
+            longest = if is_list { of_lists } else { longest };
+        }
+        // That took each item for the dictionary's longest. If there is room to look, it is measured.
+        if is_list && repeated > 0 && longest > few {
+            let slots = data().map(|it| each_with(0, it) + size_of::<ByteArray>() as u64);
+            let slots = self.longest_list(slots)?;
+            if slots <= BATCH_BYTES
+                && let Some(texts) = longest_row(&self.file, &self.column)
             {
-                let each = pages.next().map(each).ok_or_else(malformed)?;
-                self.look_within(&page?, each, &mut rows).ok_or_else(malformed)?;
+                longest = longest.min(slots + texts);
             }
-            longest = if is_list { rows.longest } else { longest };
         }
         Ok(RowBytes { longest, in_a_batch: if all > few { longest } else { 0 } })
     }
 
-    fn unpacked(&self) -> Result<SerializedPageReader<R>> {
-        SerializedPageReader::new(self.file.clone(), self.column, 0, None)
+    fn unpacked(&self) -> Result<SerializedPageReader<Bytes>> {
+        SerializedPageReader::new(self.file.clone(), &self.column, 0, None)
+    }
+
+    /// Looks within each data page, whose values take so many bytes each.
+    fn longest_list(&self, mut each: impl Iterator<Item = u64>) -> Result<u64> {
+        let mut rows = Rows::default();
+        for page in self.unpacked()?.filter(|it| !it.as_ref().is_ok_and(Page::is_dictionary_page)) {
+            let each = each.next().ok_or_else(malformed)?;
+            self.look_within(&page?, each, &mut rows).ok_or_else(malformed)?;
+        }
+        Ok(rows.longest)
     }
 
     /// Counts a page's values into their rows. None if it lists more lengths than it has values.
