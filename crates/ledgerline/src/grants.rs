@@ -1,6 +1,6 @@
 //! Granting and revoking. Only the Iceberg catalog goes by grants: the bucket alone judges this crate.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -292,11 +292,9 @@ impl Lake {
     pub async fn grant_history(&self) -> Result<Vec<GrantEvent>> {
         let catalog = &self.logs().lake().refresh().await?.state.catalog;
         let names = names_of(catalog);
-        let has_stood =
-            |it: &&GrantChange| it.by.as_ref().and_then(|by| by.parts()[1]) != Some(NEVER_STOOD);
-        let events = catalog.grants.changes.iter().rev().filter(has_stood).map(|change| {
+        let events = real_changes(&catalog.grants).into_iter().rev().map(|change| {
             let by = change.by.as_ref().map(Author::parts).unwrap_or_default();
-            let [user, host] = by.map(|it| it.map(str::to_owned));
+            let [user, host] = by.map(|it| it.filter(|it| *it != NEVER_STOOD).map(str::to_owned));
             let operation = if change.is_granted { "grant" } else { "revoke" };
             let grant = GrantRow::new(&change.grant, &names);
             GrantEvent { timestamp: change.time, operation, user, host, grant }
@@ -383,6 +381,18 @@ fn check_creator(catalog: &Catalog, table: TableId, user: &Arc<str>) -> Result<(
         _ => return Ok(()),
     };
     Err(invalid(why))
+}
+
+/// Without the grants that one record made and revoked. If another's grant came just before such a
+/// record, that has only revoked it, which counts.
+fn real_changes(grants: &Grants) -> Vec<&GrantChange> {
+    let mut never_stood = BTreeSet::new();
+    let is_real = |it: &&GrantChange| match it.by.as_ref().and_then(|by| by.parts()[1]) {
+        Some(NEVER_STOOD) if it.is_granted => !never_stood.insert(it.grant.clone()),
+        Some(NEVER_STOOD) => !never_stood.remove(&it.grant),
+        _ => true,
+    };
+    grants.changes.iter().filter(is_real).collect()
 }
 
 fn check_some(grants: &[Grant]) -> Result<()> {

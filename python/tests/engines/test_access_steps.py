@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import ledgerline as ll
 import pytest
-from conftest import rows, wait_until
+from conftest import SCHEMA, rows, wait_until
 from gateway import gateway, s3_error
 
 from engines.test_access_rights import COLUMNS, named
@@ -83,6 +83,40 @@ def test_a_stalled_catalog_does_not_grant_a_creator_what_was_revoked(guarded):
         assert guarded.load("ada", "hr.bonus").status_code == 404
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its creator gets 404 for it")
+def test_a_table_is_its_creators_though_the_catalog_dies_after_the_create(guarded):
+    guarded.lake.grant("create", namespaces="hr", users="ada")
+    other = guarded.url
+    with stalling_catalog(guarded) as (stalled, _), ThreadPoolExecutor() as pool:
+        pool.submit(guarded.ask, "ada", "POST", CREATE[0], json=CREATE[1])
+        if not stalled.wait(60):
+            pytest.fail("the table was not created")
+        guarded.server.process.kill()
+        guarded.server.process.wait()
+    guarded.url = other
+    assert guarded.load("ada", "hr.bonus").status_code == 200
+
+
+def test_history_has_the_revocation_of_a_grant_that_landed_just_before_it(guarded):
+    guarded.lake.grant("read", tables="hr.pay", users="bob")
+    is_first = threading.Lock()
+
+    def hook(method, path, forward):
+        if appends_to_the_lake(method, path) and is_first.acquire(blocking=False):
+            guarded.lake.grant("read", tables="hr.pay", users="ada")
+        return forward()
+
+    with (
+        guarded.as_owner(),
+        gateway(guarded.endpoint, hook) as store,
+        ll.open(guarded.uri, {"endpoint": store}, via="direct", hedge=False) as lake,
+        pytest.raises(ll.NotFoundError),
+    ):
+        lake.revoke("read", tables="hr.pay", users=["ada", "eve"])
+    assert len(guarded.lake.grants()) == 1
+    assert [it.operation for it in guarded.lake.grant_history()] == ["revoke", "grant", "grant"]
+
+
 def test_the_audit_log_has_each_commits_own_version(guarded):
     guarded.lake.grant("write", whole_lake=True, users="ada")
     rival, has_appended = guarded.lake.table("sales.orders"), threading.Event()
@@ -102,6 +136,13 @@ def test_the_audit_log_has_each_commits_own_version(guarded):
     assert [it.user == "ada" for it in rival.history(limit=2)] == [False, True]
     line = guarded.audit()[-1]
     assert (line["version"], line["versions"]) == (2, {"sales.orders": 2})
+
+
+def test_it_has_the_version_of_the_rows_that_a_table_was_created_with(guarded):
+    guarded.lake.grant("create", namespaces="hr", users="ada")
+    with guarded.pyiceberg("ada").create_table_transaction("hr.bonus", SCHEMA) as transaction:
+        transaction.append(rows(1))
+    assert guarded.audit()[-1]["version"] == guarded.lake.table("hr.bonus").version() == 1
 
 
 def lose(guarded, uris):

@@ -208,7 +208,6 @@ impl Catalog {
     /// Lets the user manage what it has just created, unless its namespace's grants do.
     pub async fn grant_to_creator(&self, table: TableId, name: &str) -> Result<()> {
         self.caller.deeds.lock().named = Some(name.to_owned());
-        self.caller.note_saved(name, 0);
         let Some((users, user)) = self.user() else { return Ok(()) };
         let grant = async {
             let has_it = |it: &Standing| Ok(it.rights.allow(Right::Manage, &split(name).0, None));

@@ -110,6 +110,7 @@ async fn create(
     let catalog = gate.namespace(Right::Create, &namespace).await?;
     catalog.namespace(&namespace).await?;
     let id = catalog.lake.create_view(&name, request.define(&catalog.lake)?).await?;
+    catalog.caller.note_saved(&name, 0);
     catalog.grant_to_creator(id, &name).await?;
     saved(catalog, id, &name).await
 }

@@ -171,6 +171,7 @@ impl Catalog {
             return Ok((table, json!({ "metadata": metadata }), None));
         }
         lake.writer().create_table_at(table, name, definition, Change::default()).await?;
+        self.caller.note_saved(name, 0);
         self.grant_to_creator(table, name).await?;
         let served = self.after_commit(&lake.table_by_id(table, name), sender).await?;
         Ok((table, served.response(sender.0), Some(served)))
@@ -251,7 +252,11 @@ impl Catalog {
         match self.lake.writer().create_table_at(id, name, definition, rows).await {
             // It named a table that exists, and a batch that a stream has saved there.
             Ok(saved) if saved.replayed => Ok(created),
-            Ok(_) => self.grant_to_creator(id, name).await.map(|()| created),
+            Ok(saved) => {
+                // Rows come in a version of their own, after the create's.
+                saved.marks.iter().for_each(|mark| self.caller.note_saved(name, mark.version));
+                self.grant_to_creator(id, name).await.map(|()| created)
+            }
             // The id has its table, so this is a repeat, though perhaps with no snapshot to show it.
             Err(error @ Error::Conflict { .. }) => Err(Failure::Unknown(error.to_string())),
             Err(error) => Err(error.into()),
