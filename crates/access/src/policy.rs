@@ -84,7 +84,11 @@ impl Reach {
             statements.push(keys);
         }
         let policy = escaped(&json!({"Version": "2012-10-17", "Statement": statements}));
-        if policy.len() > LONGEST_POLICY {
+        if policy.len() > LONGEST_POLICY && self.imports.allowed.is_empty() {
+            let why = "no keys can be lent, since this lake's address is too long for a policy to \
+                       name it as often as it must: move the lake to a shorter one";
+            return Err(Error::Unsupported(why.to_owned()));
+        } else if policy.len() > LONGEST_POLICY {
             return Err(Error::Unsupported(format!(
                 "no keys can be lent for this table's {} imported files, since a policy can name \
                  only a few, and their folder may hold others: copy them in with a full \

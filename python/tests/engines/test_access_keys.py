@@ -10,6 +10,7 @@ import time
 import urllib.parse
 from collections.abc import Iterator
 
+import ledgerline as ll
 import pyarrow.parquet as pq
 import pytest
 from conftest import SCHEMA, UPLOADING, command, ids, rows, wait_until
@@ -324,6 +325,15 @@ def test_a_policy_has_kms_through_s3_and_only_letters_that_amazon_takes(guarded:
                 "Resource": ["*"],
                 "Condition": {"StringLike": {"kms:ViaService": "s3.*"}},
             }
+
+
+def test_an_address_that_is_too_long_for_a_policy_is_named_as_the_cause(guarded: Guarded) -> None:
+    with guarded.as_owner():
+        guarded.lake.backup(uri := f"{guarded.root}/{'long' * 50}")
+        with ll.open(uri) as lake:
+            lake.grant("write", whole_lake=True, users="ada")
+    guarded.url = guarded.serve(uri=uri).url
+    assert "address is too long" in guarded.load("ada", "hr.pay").text
 
 
 @pytest.mark.parametrize("span", ["5m", "2h"])
