@@ -109,7 +109,8 @@ def _capsule(rows: Any, for_sql: bool = False) -> object:
             _refuse_objects(rows.schema)
         if is_a(rows, "duckdb", "DuckDBPyRelation"):
             _refuse_lossy_types(rows)
-            rows = _from_the_start(rows)
+            # After `fetchone`, its stream goes on from its open result. A new relation runs again.
+            rows = rows.set_alias(rows.alias)
         if _has_null_rows(rows):
             raise InvalidInputError("a whole row cannot be null: drop it, or make its fields null")
         return rows.__arrow_c_stream__()
@@ -131,17 +132,6 @@ def _refuse_lossy_types(relation: Any) -> None:
     for name, kind in zip(relation.columns, relation.types, strict=True):
         if lossy := re.search(r"\b(UHUGEINT|TIME WITH TIME ZONE)\b", str(kind)):
             raise InvalidInputError(f"Arrow has no {lossy[0]}: cast the column {name!r} in DuckDB")
-
-
-def _from_the_start(relation: Any) -> Any:
-    """After `fetchone`, a relation's stream goes on from its open result. A new one runs again."""
-    import duckdb
-
-    # `*` would give another name to the second of two columns that differ only in case.
-    columns = (
-        duckdb.SQLExpression(f"#{at}").alias(it) for at, it in enumerate(relation.columns, 1)
-    )
-    return relation.project(*columns)
 
 
 def _has_null_rows(rows: Any) -> bool:

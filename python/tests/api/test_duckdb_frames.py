@@ -20,6 +20,15 @@ def test_a_relation_is_written_whole_after_a_look_at_it(lake, how):
     assert ids(table.scan()) == list(range(5000))
 
 
+@pytest.mark.parametrize("how", ["inner", "left", "right", "outer"])
+def test_a_join_by_name_keeps_each_value_in_its_column(lake, how):
+    table = lake.create_table("t", pa.schema(dict.fromkeys(["id", "km", "kg"], pa.int64())))
+    db = duckdb.connect()
+    trips, loads = db.sql("SELECT 1 AS id, 20 AS km"), db.sql("SELECT 1 AS id, 300 AS kg")
+    table.append(trips.join(loads, "id", how))
+    assert table.scan().to_arrow().to_pylist() == [{"id": 1, "km": 20, "kg": 300}]
+
+
 @pytest.mark.parametrize("zone", ["UTC", None])
 @pytest.mark.parametrize("unit", ["s", "ms", "us", "ns"])
 def test_a_time_is_compared_with_a_finer_constant(lake, unit, zone):
