@@ -37,7 +37,8 @@ A delete is spared only if its old row equals an earlier row and not the latest.
 |---|---|
 | Refuse an update that lacks a column in which the old row has a value | It reads a row for each update, and misses a table that was empty at the snapshot |
 | Refuse every event that lacks a column | The manual has a new column added to the lake first |
-| **Refuse it unless the partition's last event had the same columns, or fewer** | |
+| Refuse it unless the partition's last event had the same columns, or fewer | Built first. An independent test dropped one column and added two, and the dropped one stayed stale |
+| **Refuse it unless the partition's last event had the same columns, or the first few of them** | PostgreSQL adds columns at the end |
 
 The place has the number of the last event's columns and a hash of their names. A first event has no such excuse, so a mirror that 0.4.0 left stale stops at its next change.
 

@@ -8,6 +8,6 @@
 
 **Fix.** An event [must have every column of its table](../connect-follows-its-source.md#columns-that-events-lack), but for those that were added to the table ahead of the source, and those in `lake.unsent.columns`.
 
-**Test.** `generatedColumnsStopTheTask` and `columnsMayBeAddedAheadOfTheSourceButNotOutliveIt`.
+**Test.** `generatedColumnsStopTheTask`, `columnsThatAreAddedHideNoneThatIsDropped` and `columnsMayBeAddedAheadOfTheSourceButNotOutliveIt`.
 
 **Cost.** One more offset for each partition. A table with columns of its own needs the setting.

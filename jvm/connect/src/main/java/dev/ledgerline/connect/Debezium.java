@@ -55,10 +55,17 @@ final class Debezium {
    * @param transaction the id of PostgreSQL's transaction, or null
    * @param before null if the database did not send the old row
    * @param after null for a delete
+   * @param row the schema of its rows
    */
-  record Event(String op, Long transaction, Map<String, Object> before, Map<String, Object> after) {
-    Set<String> fields() {
-      return after.keySet();
+  record Event(
+      String op,
+      Long transaction,
+      Map<String, Object> before,
+      Map<String, Object> after,
+      Schema row) {
+    /** Its columns, in the source's order. */
+    List<String> fields() {
+      return row.fields().stream().map(Field::name).toList();
     }
   }
 
@@ -78,9 +85,10 @@ final class Debezium {
   static Event read(SinkRecord record, Map<String, Object> event) {
     String op = String.valueOf(event.get("op"));
     Map<String, Object> after = rowOf(record, event);
+    Schema row = record.valueSchema().field("after").schema();
     Map<?, ?> source = event.get("source") instanceof Map<?, ?> it ? it : Map.of();
     if (!"postgresql".equals(source.get("connector"))) {
-      return new Event(op, null, null, after);
+      return new Event(op, null, null, after, row);
     }
     if (after != null) {
       after.forEach((name, value) -> requireIntact(name, value, op.equals("r")));
@@ -90,7 +98,8 @@ final class Debezium {
         op,
         source.get("txId") instanceof Long id ? id : null,
         before == null ? null : Cells.members("the event's old row", before),
-        after);
+        after,
+        row);
   }
 
   /** Refuses the kinds of value that Debezium changes as it reads them from PostgreSQL. */

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.Move;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -291,17 +291,18 @@ record Place(TopicPartition partition, Map<String, Long> held) {
     return new Place(partition, marked);
   }
 
-  private static long summary(Set<String> fields) {
-    return (long) fields.size() << Integer.SIZE | Integer.toUnsignedLong(fields.hashCode());
+  private static long summary(List<String> fields) {
+    int hash = fields.stream().mapToInt(String::hashCode).sum();
+    return (long) fields.size() << Integer.SIZE | Integer.toUnsignedLong(hash);
   }
 
   /**
-   * Whether the last change event had these columns, or fewer. A column that both lack was then
-   * added to the table ahead of its source.
+   * Whether the last change event had these columns, or the first few of them. A column that both
+   * lack was then added to the table ahead of its source.
    */
-  boolean hadNoOther(Set<String> fields) {
+  boolean hadNoOther(List<String> fields) {
     Long last = held.get(FIELDS);
-    return last != null && (last == summary(fields) || last >> Integer.SIZE < fields.size());
+    return last != null && last == summary(fields.stream().limit(last >> Integer.SIZE).toList());
   }
 
   /** The source's transaction in which some key may have several rows, or null. */

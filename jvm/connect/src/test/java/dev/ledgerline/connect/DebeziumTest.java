@@ -508,6 +508,17 @@ class DebeziumTest extends WithWorker {
   }
 
   @Test
+  void columnsThatAreAddedHideNoneThatIsDropped() throws Exception {
+    createTables(LONG_VALUES.subList(0, 1));
+    mirror(Map.of(), Map.of());
+    for (String column : List.of("c1", "c2")) {
+      lake.table(name).alter(List.of(Alteration.addColumn(Field.nullable(column, Fixtures.LONG))));
+    }
+    sql("alter table $ drop c0, add c1 int, add c2 int; update $ set c1 = 3");
+    assertThat(awaitFailure()).contains("lacks the columns [c0]");
+  }
+
+  @Test
   void columnsMayBeAddedAheadOfTheSourceButNotOutliveIt() throws Exception {
     createTables(LONG_VALUES.subList(0, 1));
     mirror(Map.of(), Map.of());
