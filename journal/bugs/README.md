@@ -910,3 +910,9 @@ One that is marked open may be so only in part, and its file says which.
 - [Nothing expired after an undrop, for as long as the table had been dropped](nothing-expired-after-an-undrop.md)
 - [Rows that were staged for a replace were saved under other columns](rows-for-a-replace-went-under-other-columns.md)
 - [Only the first file decided the type of a new column](the-first-file-typed-a-new-column.md)
+- [The audit log gave a create with rows the version before them](audit-log-had-the-empty-version.md)
+- [The history of grants hid a revocation](history-hid-a-revocation.md)
+- [A lake's long address was blamed on "0 imported files"](long-address-blamed-imports.md)
+- [The nulls of a column that an upload lacked were not weighed](missing-columns-were-not-weighed.md)
+- [One long text in a column of lists stopped the maintainer](one-long-text-stopped-the-maintainer.md)
+- [Row groups that waited for their file filled the catalog](waiting-row-groups-filled-the-catalog.md)
