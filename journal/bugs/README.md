@@ -916,3 +916,9 @@ One that is marked open may be so only in part, and its file says which.
 - [The nulls of a column that an upload lacked were not weighed](missing-columns-were-not-weighed.md)
 - [One long text in a column of lists stopped the maintainer](one-long-text-stopped-the-maintainer.md)
 - [Row groups that waited for their file filled the catalog](waiting-row-groups-filled-the-catalog.md)
+- [A Flink query of a serializable table was refused when half of it was saved](flink-serializable-source-half-saved.md)
+- [What Spark collected from a cache did not count as read](spark-collect-of-a-cache.md)
+- [Spark took a session's own commits for others', and refused a table's only writer](spark-many-reads-forgot-own-commits.md)
+- [Spark brought back a deleted row that only its second look had seen](spark-second-look-was-dropped.md)
+- [Spark's sink skipped the batches that a restore had undone, if those were all](spark-sink-went-on-after-a-resume.md)
+- [Two Spark threads lost an update if their table was cached](spark-threads-shared-a-cache.md)
