@@ -14,6 +14,8 @@
 | Compare the date of the roster itself, which is read anyway | Dates are in seconds, and relays write it every ten. About one copy in ten or twenty would pass |
 
 The get runs beside the lookup of the name and the proof of rights, which takes a put. Only a commit and the use of a head wait for it.
+An independent try of this fix, run by a model, found two faults. A relay kept its lake's date for good, so a marker that was put again sent every new process to the bucket. A relay now looks every five seconds.
+And a process that stays open while its endpoint moves to a copy still commits to the original, which the README lists. To look again with each roster would leave 15 s, and put one hot key in every process's way.
 A replica that keeps its objects' dates still passes for its original, as it does for a backup.
 
 **Test.** `test_a_copy_neither_commits_to_its_original_nor_reads_it`. Simulated lakes have no marker, so their counts of requests lack this get.

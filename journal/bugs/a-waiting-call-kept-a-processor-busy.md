@@ -11,6 +11,8 @@ The command and the servers wait on the runtime alone.
 
 The main thread still starts a thread ten times a second. Python has no public way to ask whether a signal has come without running its handler, and `set_wakeup_fd` belongs to asyncio. It is one thread in a process, so no backlog multiplies it.
 
-**Test.** `test_a_thread_whose_commit_waits_for_the_store_sleeps` counts wakes: 69 in three seconds before. Java's naps have no test of their own.
+The first form asked `threading` which thread is the main one. An independent try of it, run by a model, found that a call from `__del__` at the program's end then failed, since nothing can be imported, and that under gevent Ctrl-C waited for the call. The main thread is now the process's first, as the kernel tells. A Python that is embedded on another thread runs its handlers only when a call ends.
+
+**Test.** `test_a_thread_whose_commit_waits_for_the_store_sleeps` counts wakes: 69 in three seconds before. The same file has those two faults. Java's naps have no test of their own.
 
 **Cost.** A Java call that has waited for two seconds notices an interrupt within half a second, and not 25 ms.

@@ -20,8 +20,8 @@ use std::{mem, ptr};
 
 use ledgerline::{Error, Result};
 use pyo3::exceptions::PyKeyboardInterrupt;
+use pyo3::ffi;
 use pyo3::prelude::*;
-use pyo3::{ffi, intern};
 use tokio::runtime::Runtime;
 
 use crate::runtime::{SIGNAL_INTERVAL, keep_going};
@@ -42,25 +42,14 @@ static PRESSES: AtomicU64 = AtomicU64::new(0);
 /// The address of the handler that was there before.
 static BEHIND: AtomicUsize = AtomicUsize::new(0);
 
-/// The only thread on which Python runs the handlers of signals.
-#[derive(Clone, Copy)]
-pub struct MainThread(usize);
-
-impl MainThread {
-    pub fn find(py: Python<'_>) -> PyResult<Self> {
-        let thread =
-            py.import(intern!(py, "threading"))?.call_method0(intern!(py, "main_thread"))?;
-        thread.getattr(intern!(py, "ident"))?.extract().map(Self)
-    }
-
-    pub fn is_current(self) -> bool {
-        // SAFETY: any thread may call it.
-        unsafe { libc::pthread_self() as usize == self.0 }
-    }
+/// Whether this is the process's first thread, the only one on which Python runs signals' handlers.
+/// Python is not asked: it may be ending, and gevent gives its threads other ids.
+pub fn is_main_thread() -> bool {
+    // SAFETY: any thread may make this call. Older releases of glibc lack a function for it.
+    unsafe { libc::syscall(libc::SYS_gettid) == i64::from(std::process::id()) }
 }
 
 pub struct Interrupts {
-    main_thread: MainThread,
     /// The count of presses that were not meant for it, and how many more stop it.
     presses: u64,
     needed: u64,
@@ -75,7 +64,6 @@ impl Interrupts {
     pub fn new(py: Python<'_>) -> PyResult<Self> {
         count_presses();
         Ok(Self {
-            main_thread: MainThread::find(py)?,
             presses: PRESSES.load(SeqCst),
             needed: if has_usual_handler(py)? { 1 } else { 2 },
             endings: ENDINGS.load(SeqCst),
@@ -95,7 +83,7 @@ impl Interrupts {
         if self.rested.is_none_or(|since| since.elapsed() > IDLE) {
             self.presses = PRESSES.load(SeqCst);
         }
-        if !is_librarys && !self.main_thread.is_current() {
+        if !is_librarys && !is_main_thread() {
             self.rested = None;
             return runtime.block_on(work);
         }
@@ -103,7 +91,7 @@ impl Interrupts {
         while !(is_librarys && self.is_ended()) {
             if self.checked.elapsed() >= SIGNAL_INTERVAL {
                 self.checked = Instant::now();
-                if self.main_thread.is_current() {
+                if is_main_thread() {
                     match keep_going(runtime, work.as_mut(), run_handlers) {
                         Ok(Some(result)) => return result,
                         Ok(None) => {}

@@ -14,7 +14,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::task::TaskTracker;
 
 use crate::errors::{interrupted, note_sent, raise};
-use crate::interrupt::MainThread;
+use crate::interrupt::is_main_thread;
 
 /// Workers only wait on the network: encoding and decoding get threads of their own, as needed.
 const DEFAULT_WORKERS: usize = 2;
@@ -74,10 +74,9 @@ fn wait_for_any<T: Send>(py: Python<'_>, work: BoxFuture<'_, T>) -> PyResult<T> 
     let _for_destructors = runtime.enter();
     let sent = Sent::default();
     let mut work = pin!(sent.watch(work));
-    let main_thread = MainThread::find(py)?;
     let ended: PyResult<T> = py.detach(|| {
         // A backlog has a thread for each call, and must not take the cores that would clear it.
-        if !main_thread.is_current() {
+        if !is_main_thread() {
             return Ok(runtime.block_on(&mut work));
         }
         loop {

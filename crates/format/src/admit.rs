@@ -253,7 +253,7 @@ fn check_queue(
     // A change with no basis has seen nothing, so it may follow anything.
     let dependent = basis.and(mine).map(Arc::as_ref);
     let may_conflict = read.is_some()
-        || dependent.is_some_and(|mine| !mine.is_blind())
+        || dependent.is_some_and(|mine| !mine.is_blind() || mine.minds_conditions)
         || mine.is_some_and(|mine| mine.replaces_table());
     let suspects = state.queue.suspects(mine.map(Arc::as_ref)).filter(|_| !may_conflict);
     let everything = suspects.is_none().then(|| state.queue.iter());

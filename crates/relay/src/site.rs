@@ -5,13 +5,18 @@
 //! lake's first object, and a process compares that with its own store's before it goes by any relay.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_bucket::Objects;
 use ledgerline_format::Result;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::{Call, Relays};
+
+/// A relay looks this often, in case the first object has been put again.
+const LISTED_FOR: Duration = Duration::from_secs(5);
 
 /// The second in which a lake was [founded](Objects::founded).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,24 +25,25 @@ pub(crate) struct Site(i64);
 /// What a process has found its own lake's site to be.
 #[derive(Debug, Default)]
 pub(crate) struct OwnSite {
-    /// None until it has looked.
-    found: Mutex<Option<Option<Site>>>,
+    /// With when, once it has looked.
+    found: Mutex<Option<(Option<Site>, Instant)>>,
     looking: tokio::sync::Mutex<()>,
 }
 
 impl OwnSite {
-    /// The site, from memory if that is `expected`.
-    async fn get(&self, objects: &Objects, expected: Option<Site>) -> Result<Option<Site>> {
+    /// The site, from memory if that is `expected` and no older than `life`.
+    async fn get(&self, objects: &Objects, expected: Option<Site>, life: Duration) -> Result<Option<Site>> {
         let _alone = self.looking.lock().await;
-        if !self.is(expected) {
-            let site = objects.founded().await?.map(|time| Site(time.0 / 1_000_000));
-            *self.found.lock() = Some(site);
+        if self.found.lock().is_some_and(|(site, at)| site == expected && at.elapsed() < life) {
+            return Ok(expected);
         }
-        Ok(self.found.lock().flatten())
+        let site = objects.founded().await?.map(|time| Site(time.0 / 1_000_000));
+        *self.found.lock() = Some((site, Instant::now()));
+        Ok(site)
     }
 
     fn is(&self, site: Option<Site>) -> bool {
-        *self.found.lock() == Some(site)
+        self.found.lock().is_some_and(|(found, _)| found == site)
     }
 }
 
@@ -66,7 +72,7 @@ impl Relays {
         if self.is_site_checked() {
             return true;
         }
-        let _ = Box::pin(self.site.get(&self.objects, self.listed_site())).await;
+        let _ = Box::pin(self.site.get(&self.objects, self.listed_site(), Duration::MAX)).await;
         let is_own = self.is_site_checked();
         self.set_foreign(!is_own);
         is_own
@@ -86,12 +92,11 @@ impl Relays {
         if !self.objects.bucket().is_remote() || !self.objects.requires_lake() {
             return Ok(None);
         }
-        match self.site.get(&self.objects, listed).await? {
+        match self.site.get(&self.objects, listed, LISTED_FOR).await? {
             // Release 0.1.0 wrote no marker.
             None => {
                 self.objects.mark_lake().await?;
-                *self.site.found.lock() = None;
-                self.site.get(&self.objects, listed).await
+                self.site.get(&self.objects, listed, Duration::ZERO).await
             }
             site => Ok(site),
         }
