@@ -32,7 +32,12 @@ pub(crate) struct OwnSite {
 
 impl OwnSite {
     /// The site, from memory if that is `expected` and no older than `life`.
-    async fn get(&self, objects: &Objects, expected: Option<Site>, life: Duration) -> Result<Option<Site>> {
+    async fn get(
+        &self,
+        objects: &Objects,
+        expected: Option<Site>,
+        life: Duration,
+    ) -> Result<Option<Site>> {
         let _alone = self.looking.lock().await;
         if self.found.lock().is_some_and(|(site, at)| site == expected && at.elapsed() < life) {
             return Ok(expected);

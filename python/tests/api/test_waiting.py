@@ -76,6 +76,7 @@ try:
     subscription.poll(3600)
 except KeyboardInterrupt:
     print("interrupted")
+threading.main_thread()._ident = threading.get_ident()
 """
 
 

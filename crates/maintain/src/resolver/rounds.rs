@@ -67,6 +67,8 @@ pub struct Rounds<'a> {
     look: Option<Task<TableView>>,
     /// The shards that it last set out to read, and when it found no room for them.
     sought: Shards,
+    /// How many rows the table had then, if it sought them as one of a crew.
+    sought_among: u64,
     lacked_room: Option<Instant>,
     /// Present while the table is too much for one maintainer.
     crew: Option<Crew>,
@@ -92,6 +94,7 @@ impl<'a> Rounds<'a> {
             loading,
             look,
             sought,
+            sought_among: 0,
             lacked_room,
             crew,
             last,
@@ -245,7 +248,10 @@ impl<'a> Rounds<'a> {
         let claimed =
             self.crew.as_ref().map_or(Shards::default(), |crew| crew.claimed(self.loaded()));
         let missing = claimed - self.loaded();
-        let has_fewer = missing.len() < self.sought.len();
+        // Superseded rows count too, and shards that nobody has resolved for a while have many.
+        let has_fewer = missing.len() < self.sought.len()
+            || self.lacked_room.is_some()
+                && rows_of(view).await? < self.sought_among - self.sought_among / 16;
         if self.lacked_room.is_some_and(|at| at.elapsed() < WITHOUT_ROOM) && !has_fewer {
             let behind = missing
                 & state.table.shards_behind(state.table.lag.map_or(view.version(), |lag| lag.last));
@@ -254,6 +260,9 @@ impl<'a> Rounds<'a> {
                 self.note(resolved, keys, began, true);
             }
         } else if !missing.is_empty() && self.crew.as_ref().is_some_and(Crew::is_settled) {
+            if self.loading.is_none() {
+                self.sought_among = rows_of(view).await?;
+            }
             self.begin_to_load(view, missing);
         }
         let Some(rows) = &mut self.rows else { return Ok(LEAST_PAUSE) };
