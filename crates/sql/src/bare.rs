@@ -1,8 +1,8 @@
 //! Which tables of a view's subqueries had the names that those use without a table's.
 //!
 //! Such a name means the outer query's column if no table of the subquery has it. So when one of
-//! them loses or gains it, the text means something else, and the view is refused. Only a view that
-//! 0.4.0 saved has this property. Any later one has that of [`crate::bound`].
+//! them loses or gains it, the text means something else, and the view is refused. Release 0.4.0 knows
+//! only this property, so every view has it. It is read only if that of [`crate::bound`] is missing.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;

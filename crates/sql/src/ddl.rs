@@ -92,6 +92,9 @@ impl NewView {
         let plan = engine.plan(query).await?;
         with_room(|| stars::refuse_spread_structs(&plan))?;
         let schema = json_as_text(engine.answer(plan)?.schema());
+        let bare =
+            bare::find(resolved(&self.name, &self.text, &namespace)?, &views, engine).await?;
+        let bare = (!bare.is_empty()).then(|| note(&self.text, serde_json::json!(bare)));
         let named = Bound::new(&self.text, held, &views, engine).await?.columns();
         let named = (!named.is_empty()).then(|| note(&self.text, serde_json::json!(named)));
         let texts = [(OWN_DIALECT.to_owned(), self.text)].into_iter().chain(self.others).collect();
@@ -99,7 +102,7 @@ impl NewView {
         let given = |options: &mut TableOptions| {
             self.settings.iter().for_each(|it| it.apply(options));
             for (property, meant) in
-                [(stars::PROPERTY, &stars), (bound::PROPERTY, &named), (bare::PROPERTY, &None)]
+                [(stars::PROPERTY, &stars), (bound::PROPERTY, &named), (bare::PROPERTY, &bare)]
             {
                 options.properties.remove(property);
                 options.properties.extend(meant.clone().map(|it| (property.to_owned(), it)));

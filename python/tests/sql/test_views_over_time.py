@@ -154,3 +154,11 @@ def test_a_snapshot_reads_no_version_of_a_table_that_it_lacks(lake):
     assert found(lake.snapshot()) == [(1,)]
     with pytest.raises(ll.NotFoundError):
         found(lake.snapshot(["v"]))
+
+
+def test_a_view_has_the_property_that_the_last_release_checks(lake, folder):
+    lake.sql("""CREATE TABLE a AS SELECT 1 id, 2 kg; CREATE TABLE b AS SELECT 1 aid;
+        CREATE VIEW v AS
+        SELECT id FROM a WHERE EXISTS (SELECT 1 FROM b WHERE aid = id AND kg > 1)""")
+    logs = b"".join(segment.read_bytes() for segment in folder.glob("tables/*/log/*/*"))
+    assert b'sql.bare-columns\xbf[7390558034506726573,[["aid"]]]' in logs
