@@ -63,6 +63,9 @@ def from_source(source):
         f"upsert from {source}": Write(
             f"INSERT OR REPLACE INTO t SELECT id, kg FROM {source}", adds_from=source
         ),
+        f"transaction that upserts from {source}": Write(
+            f"BEGIN; INSERT OR REPLACE INTO t SELECT id, kg FROM {source}; COMMIT", adds_from=source
+        ),
         f"overwrite from {source}": Write(f"INSERT OVERWRITE t SELECT id, kg FROM {source}"),
         f"replace from {source}": Write(
             f"CREATE OR REPLACE TABLE t AS SELECT id, kg FROM {source}"

@@ -38,17 +38,22 @@ impl Searched {
         self.view.table()
     }
 
+    /// Together these cover the rows.
+    pub(crate) fn filters(&self) -> Vec<Filter> {
+        self.filters.lock().clone()
+    }
+
     /// A draft that has read these rows, and writes nothing.
     pub(crate) fn draft(&self) -> Draft {
         let (table, base) = (self.table(), self.view.log_view().clone());
-        Draft::having_read(table, base, Isolation::default(), self.filters.lock().clone())
+        Draft::having_read(table, base, Isolation::default(), self.filters())
     }
 
     /// The first commit so far that may have changed those rows, or has taken a name from a column.
     pub(crate) async fn first_change(&self) -> Result<Option<Mark>> {
         let (revision, latest) =
             (self.view.definition().revision, self.table().view(Target::Latest).await?);
-        let searched = Filter::Or(self.filters.lock().clone());
+        let searched = Filter::Or(self.filters());
         let later = self.unchanged.load(Relaxed) + 1..=latest.version();
         let mut batches = pin!(latest.log_view().commits_in(later).await?);
         while let Some(commits) = batches.try_next().await? {

@@ -5,6 +5,7 @@ mod names;
 mod reads;
 mod sql_views;
 mod table;
+mod upserts;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ pub(crate) use self::reads::RecentTables;
 use self::reads::fit_to_reads;
 use self::sql_views::SqlViews;
 pub use self::table::TransactionTable;
+use self::upserts::Upserts;
 use crate::alter::is_out_of_date;
 use crate::draft::counts::{self, RowCount};
 use crate::draft::{self, Draft, SharedCut, Terms, together};
@@ -46,6 +48,7 @@ pub struct Transaction {
     cut: SharedCut,
     names: Arc<Names>,
     sql_views: Arc<SqlViews>,
+    upserts: Arc<Upserts>,
     /// Whether a snapshot has fixed its versions.
     is_of_snapshot: bool,
     on_conflict: OnConflict,
@@ -58,7 +61,7 @@ impl Lake {
     /// Begins a transaction. Makes no request. A table's own isolation applies if it is stricter.
     pub fn transaction(&self, isolation: Isolation) -> Transaction {
         let tables = Arc::new(Mutex::new(Some(BTreeMap::new())));
-        let (names, sql_views, done) = Default::default();
+        let (names, sql_views, upserts, done) = Default::default();
         let cut = match isolation {
             Isolation::Serializable => SharedCut::default(),
             Isolation::WriteSerializable => SharedCut::in_turn(),
@@ -70,6 +73,7 @@ impl Lake {
             cut,
             names,
             sql_views,
+            upserts,
             is_of_snapshot: false,
             on_conflict,
             done,
@@ -331,7 +335,7 @@ impl Transaction {
         let has_parts = members.len() > 1 || !batches.is_empty();
         let views = if has_parts { self.drafts_of_views() } else { Vec::new() };
         let result = match Box::pin(checks).await {
-            Ok(()) => commit_members(members, views).await,
+            Ok(()) => self.commit_minding_upserts(members, views).await,
             Err(error) => Err(error),
         };
         let Err(error) = result else { return result };

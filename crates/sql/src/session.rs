@@ -250,7 +250,11 @@ impl Session {
                 done.map(|()| Answer::nothing())
             }
             (write, Scope::Transaction(transaction)) => {
+                let upserted = Box::pin(wanted.upserted(&write, transaction)).await?;
                 let (rows, count) = stage(write, wanted, terms, transaction, None, &engine).await?;
+                if let Some(before) = upserted {
+                    wanted.note_upsert(before, transaction);
+                }
                 Ok(Answer::report([("rows", numbers([rows]))])?.showing(count))
             }
             (Kind::Insert(insert), Scope::Latest) if insert.how != InsertOp::Overwrite => {

@@ -154,6 +154,24 @@ impl Wanted {
         Ok(())
     }
 
+    /// For an upsert from other tables within a transaction: its own as it is now, which is no read of it.
+    pub async fn upserted(&self, write: &Kind, within: &Transaction) -> Result<Option<TableView>> {
+        match write {
+            Kind::Insert(Insert { table, how: InsertOp::Replace, .. })
+                if !self.current.is_empty() && !self.current.contains(table) =>
+            {
+                within.table(table).await?.table().view(Target::Latest).await.map(Some)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Tells the transaction what that upsert has read, once it is staged.
+    pub fn note_upsert(&self, before: TableView, within: &Transaction) {
+        let sources = self.first_start.get().cloned().unwrap_or_default();
+        within.note_upsert(before, sources, self.sql_views());
+    }
+
     /// Whether it is an upsert from other tables.
     pub fn upserts_from_tables(&self) -> bool {
         self.before.is_some()

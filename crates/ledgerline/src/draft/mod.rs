@@ -148,6 +148,17 @@ impl Draft {
         self.base.is_some()
     }
 
+    /// Has it refused if a key that it writes has changed after this version.
+    pub fn hold_keys_since(&mut self, version: Version) {
+        self.conditions.hold_since(Some(version));
+    }
+
+    /// Has it refused if these rows, which it has read, have changed, whatever its isolation.
+    pub fn hold_rows(&mut self, rows: Vec<Filter>) {
+        self.conditions.reads.lock().extend(rows);
+        self.depend_on_names(Some(self.table.name().to_owned()));
+    }
+
     pub fn mind_conditions(&mut self) {
         self.conditions.minds_conditions = true;
     }

@@ -15,6 +15,7 @@ use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use itertools::Itertools;
 
@@ -185,12 +186,15 @@ impl Member {
     }
 }
 
-async fn add_to(draft: &mut Draft, made: Made, terms: &Terms) -> Result<()> {
-    draft.check_terms(terms)?;
-    match made {
-        Made::Files(staged) => draft.add_staged(staged, terms.since).await?,
-        Made::ByKey(written) => draft.add_by_key(written, terms.since).await?,
-    }
-    draft.set_terms(terms);
-    Ok(())
+/// Boxed, or the futures that await it are nested too deeply for the compiler.
+fn add_to<'a>(draft: &'a mut Draft, made: Made, terms: &'a Terms) -> BoxFuture<'a, Result<()>> {
+    Box::pin(async move {
+        draft.check_terms(terms)?;
+        match made {
+            Made::Files(staged) => draft.add_staged(staged, terms.since).await?,
+            Made::ByKey(written) => draft.add_by_key(written, terms.since).await?,
+        }
+        draft.set_terms(terms);
+        Ok(())
+    })
 }

@@ -46,11 +46,15 @@ impl Transaction {
     /// If it is serializable, a draft for each view, which refuses the commit once that has changed.
     pub(super) fn drafts_of_views(&self) -> Vec<Draft> {
         let views = self.sql_views.lock();
-        let checked = views.values().filter(|_| self.isolation == Isolation::Serializable);
-        let by_id = BTreeMap::from_iter(checked.map(|view| (view.id(), view)));
+        self.drafts_of(views.values().filter(|_| self.isolation == Isolation::Serializable))
+    }
+
+    /// The same for these views, at any isolation.
+    pub(super) fn drafts_of<'a>(&self, views: impl Iterator<Item = &'a NamedView>) -> Vec<Draft> {
+        let by_id = BTreeMap::from_iter(views.map(|view| (view.id(), view)));
         Vec::from_iter(by_id.into_values().map(|view| {
             let log = self.lake.table_by_id(view.id(), view.name());
-            Draft::having_read(&log, view.view.clone(), self.isolation, vec![Filter::ALL])
+            Draft::having_read(&log, view.view.clone(), Isolation::Serializable, vec![Filter::ALL])
         }))
     }
 }
