@@ -85,3 +85,4 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [Old rows' keys, Flink's order, tombstones and times in a backup](stray-ids-order-and-backups.md)
 - [Shared searches, beacons, opened tables, old rows' keys and paths](searches-beacons-keys-and-paths.md)
 - [The indexed queue, long reports, sleeping calls and a copy's relays](queue-sections-waits-and-sites.md)
+- [Writes that know what they have read, and views that keep their meaning](what-a-write-has-read.md)

@@ -85,3 +85,13 @@ def test_a_table_that_becomes_serializable_refuses_a_read_whose_commit_is_on_its
         transaction.table("copies").append(transaction.table("source").scan().to_arrow())
         is_due.append(True)
     assert ids(copies.scan()) == []
+
+
+@known("an upsert from a table has `since`, so nothing can yield to it", ll.ConflictError)
+def test_a_job_yields_to_an_upsert_from_a_table(lake, table):
+    table.append(rows(1))
+    lake.create_table("feed", SCHEMA).append(rows(1, depot="rome"))
+    with lake.transaction(on_conflict="yield") as job:
+        job.table(table).update({"depot": "'job'"}, "id = 1")
+        lake.sql("INSERT OR REPLACE INTO shipments SELECT * FROM feed")
+    assert table.scan().to_arrow()["depot"].to_pylist() == ["rome"]
