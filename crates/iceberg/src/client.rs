@@ -140,6 +140,10 @@ impl Client {
         if matches!(Library::of(headers), Library::DuckDb | Library::ClickHouse) {
             return vec![("prefix".to_owned(), format!("{PREFIX}{id}-{}", now.0))];
         }
+        // Polars makes catalog objects from another's properties, and passes rows between them.
+        if Library::of(headers) == Library::PyIceberg && headers.contains_key(CLIENT_HEADER) {
+            return Vec::new();
+        }
         let mut sent = vec![(CLIENT_HEADER, id.to_string()), (CONNECTED_HEADER, now.0.to_string())];
         sent.extend(
             (Library::of(headers) == Library::Java).then(|| (REPORTS_HEADER, true.to_string())),

@@ -85,8 +85,9 @@ pub fn router(catalog: Catalog) -> Router {
         .route(TOKEN_ROUTE, post(name_query))
         .merge(views::routes())
         .merge(access::routes())
-        .route_layer(middleware::from_fn(misses::guard))
+        // In this order, only a miss that DuckDB is told of is noted as one.
         .route_layer(middleware::from_fn(past::guard))
+        .route_layer(middleware::from_fn(misses::guard))
         .fallback(async || unsupported("this catalog has no such endpoint"))
         .layer(middleware::from_fn_with_state((catalog.clone(), timings), admit))
         .layer(DefaultBodyLimit::max(LONGEST_BODY_BYTES))

@@ -62,6 +62,9 @@ pub struct Opening {
     /// The same, but for scans of later versions.
     #[serde(default)]
     pub read_after: Option<u64>,
+    /// Whether a scan was reported through this very handle.
+    #[serde(default)]
+    pub has_scanned: bool,
     #[serde(default)]
     pub isolation: Isolation,
 }
@@ -88,6 +91,7 @@ impl Opening {
             is_revoked: false,
             scanned_after: None,
             read_after: None,
+            has_scanned: false,
             isolation: view.definition().isolation,
         }
     }
@@ -103,6 +107,7 @@ pub enum Event {
     Reported {
         table: TableId,
         version: Version,
+        handle: Option<u64>,
         is_scan: bool,
     },
     Revoked(u64),
@@ -142,13 +147,14 @@ impl Session {
                     self.openings.pop_front();
                 }
             }
-            Event::Reported { table, version, is_scan } => {
+            Event::Reported { table, version, handle, is_scan } => {
                 let is_meant = |it: &&mut Opening| it.table == table && it.version <= version;
                 for it in self.openings.iter_mut().filter(is_meant) {
                     it.is_pending = false;
                     it.scanned_after = it.scanned_after.max(is_scan.then_some(self.count));
                     if is_scan && it.version == version {
                         it.read_after = Some(self.count);
+                        it.has_scanned |= Some(it.handle) == handle;
                     }
                 }
             }
@@ -209,20 +215,25 @@ impl Catalog {
         let _noting = remembered.reporting.read().await;
         // Spark opens a table through several handles, and scans through one.
         let version = client.handle.map_or(Version::MAX, |it| it.opened);
-        let event = Event::Reported { table: self.lake.table(name).await?.id(), version, is_scan };
-        self.record(client.id, event).await.map(drop)
+        let (table, handle) = (self.lake.table(name).await?.id(), client.handle.map(|it| it.id));
+        self.record(client.id, Event::Reported { table, version, handle, is_scan }).await.map(drop)
     }
 
     /// The oldest version of a table that a client has reported a scan of, since it opened the handle
     /// through which it writes. None proves nothing, as a report may be lost.
+    ///
+    /// A statement scans through that handle, or else opens the table again after it. If it did
+    /// neither, a report can only be a late one of an earlier statement's.
     pub async fn scanned_for(&self, client: Client, table: TableId) -> Result<Option<Version>> {
         let Some(handle) = client.handle else { return Ok(None) };
         let (objects, remembered) = (self.lake.logs().objects(), self.remembered(client.id));
         drop(objects.in_time(async { Ok(remembered.reporting.write().await) }).await?);
         let session = self.session(client.id).await?;
         let Some(write) = session.of_handle(handle.id) else { return Ok(None) };
-        let is_read = |it: &&Opening| it.table == table && it.read_after >= Some(write.number);
-        Ok(session.openings.iter().filter(is_read).map(|it| it.version).min())
+        let openings = || session.openings.iter().filter(|it| it.table == table);
+        let may_scan = write.has_scanned || openings().any(|it| it.number > write.number);
+        let read = openings().filter(|it| may_scan && it.read_after >= Some(write.number));
+        Ok(read.map(|it| it.version).min())
     }
 
     /// Notes that a named query is shown this version or a later one, unless it has opened the table before.

@@ -102,6 +102,18 @@ def test_a_join_sees_all_of_a_transaction_or_none(catalog, monkeypatch):
     assert refusals > 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts 1 row and then 2")
+def test_a_query_that_names_a_table_twice_sees_one_version(catalog, monkeypatch):
+    with whole.meddled(catalog) as meddler, open_clickhouse(catalog, monkeypatch) as clickhouse:
+        for arm in meddler.turns():
+            pair = whole.Pair(catalog.lake)
+            each = [f"(SELECT count(kg + {n}) FROM lake.`default.{pair.names[0]}`)" for n in (1, 2)]
+            arm(pair.add)
+            with contextlib.suppress(RuntimeError):
+                found = clickhouse(f"SELECT {', '.join(each)}")
+                assert found[0] == found[1]
+
+
 def test_clickhouse_reads_beside_a_stream_and_at_a_pin(catalog, clickhouse):
     table = catalog.lake.create_table("t", SCHEMA)
     earlier = int(table.append(rows(-1)).timestamp.timestamp() * 1000) + 1

@@ -189,6 +189,14 @@ def test_duckdb_reads_no_frame_for_a_past_that_is_missing_and_goes_on(catalog, n
         db.execute("FROM misspelt")
 
 
+def test_a_missing_pin_is_not_taken_for_a_rename(catalog):
+    table, db = catalog.lake.create_table("t", SCHEMA), catalog.duckdb(TOKEN)
+    with pytest.raises(duckdb.Error, match="names no table"):
+        db.execute('FROM lake."default@pin-clsoe".t')
+    db.execute("INSERT INTO lake.default.t VALUES (1, 'oslo', 10)")
+    assert ids(table.scan()) == [1]
+
+
 def test_duckdb_reads_a_late_pin_and_names_that_have_dots(catalog):
     saved = catalog.lake.create_table("t", SCHEMA).append(rows(1)).timestamp
     db, t = catalog.duckdb(), rows(9)  # noqa: F841

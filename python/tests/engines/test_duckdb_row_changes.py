@@ -204,7 +204,15 @@ DROP_IS_APART = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize(
-    "step", ["ALTER TABLE {} RENAME TO done", pytest.param("DROP TABLE {}", marks=DROP_IS_APART)]
+    "step",
+    [
+        "ALTER TABLE {} RENAME TO done",
+        pytest.param("DROP TABLE {}", marks=DROP_IS_APART),
+        pytest.param(
+            "DROP TABLE IF EXISTS lake.default.done; ALTER TABLE {} RENAME TO done",
+            marks=DROP_IS_APART,
+        ),
+    ],
 )
 def test_a_transaction_whose_rename_or_drop_fails_saves_no_rows(catalog, step):
     """Before its rows are saved, a drop sends only what a read of that table does."""
@@ -231,3 +239,15 @@ def test_other_misses_refuse_no_commit(catalog):
     ]:
         db.execute(f"{step}; {UPDATE.format(t=name)}")
     assert contents(table)[3] == (3, "oslo", 35)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the update is saved")
+def test_another_cursors_read_does_not_hide_a_serializable_source(catalog):
+    (target, a), (source, b) = (filled(catalog.lake, isolation="serializable") for _ in range(2))
+    db, before = catalog.duckdb(TOKEN), contents(target)
+    db.execute(f"BEGIN; UPDATE {a} SET kg = (SELECT kg + 1 FROM {b} WHERE id = 1)")
+    source.update({"kg": "500"}, "id = 1")
+    db.cursor().execute(f"FROM {b}").fetchall()
+    with contextlib.suppress(duckdb.TransactionException):
+        db.execute("COMMIT")
+    assert contents(target) == before

@@ -6,6 +6,7 @@ import itertools
 import polars as pl
 import pytest
 from conftest import SCHEMA, ids, rows
+from polars.io.iceberg import IcebergCatalogConfig
 from pyiceberg.exceptions import (
     BadRequestError,
     CommitFailedException,
@@ -96,6 +97,17 @@ def test_an_overwrite_from_an_older_load_is_refused_until_it_starts_afresh(catal
     assert contents(table) == plus_one(expected)
 
 
+def test_catalog_objects_that_polars_makes_from_one_config_are_one_client(catalog):
+    table = filled(catalog.lake, key=["id"])
+    config = IcebergCatalogConfig.from_catalog(catalog.pyiceberg())
+    add_one_by_polars(config, NAME)
+    frame = pl.scan_iceberg(NAME, catalog=config).collect().lazy()
+    table.append(rows(3))
+    with pytest.raises(BadRequestError, match="new catalog object"):
+        frame.sink_iceberg(NAME, mode="overwrite", catalog=config)
+    assert [kg for _, _, kg in contents(table)] == [11, 21, 30]
+
+
 def test_a_write_of_its_own_does_not_make_a_client_forget_a_load(catalog):
     table, client = filled(catalog.lake, key=["id"]), catalog.pyiceberg()
     old = client.load_table(NAME).scan().to_arrow()
@@ -162,6 +174,47 @@ def test_threads_that_share_a_catalog_object_do_not_undo_each_others_writes(cata
     table, client = filled(catalog.lake), catalog.pyiceberg()
     frame = pl.scan_iceberg(client.load_table(NAME))
     client.load_table(NAME).append(rows(3))
+    with contextlib.suppress(RESTError):
+        frame.sink_iceberg(NAME, mode="overwrite", catalog=client)
+    assert ids(table.scan()) == [1, 2, 3]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the table has only 1 and 2")
+def test_polars_overwrite_through_the_default_catalog_undoes_nothing(catalog, monkeypatch):
+    """Each call that is given no catalog makes a new one, as two unrelated jobs would."""
+    table = filled(catalog.lake)
+    monkeypatch.setattr("pyiceberg.catalog.load_catalog", catalog.pyiceberg)
+    frame = pl.scan_iceberg(NAME).collect().lazy()
+    table.append(rows(3))
+    with contextlib.suppress(RESTError):
+        frame.sink_iceberg(NAME, mode="overwrite")
+    assert ids(table.scan()) == [1, 2, 3]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the deleted row is back")
+@pytest.mark.parametrize("way", ["upsert", "new key"])
+def test_a_write_from_an_older_load_brings_back_no_deleted_row(catalog, way):
+    table, client = filled(catalog.lake, key=["id"]), catalog.pyiceberg()
+    table.append(rows(3, depot="riga"))
+    old = client.load_table(NAME).scan("depot = 'riga'").to_arrow()
+    table.delete("id = 2")
+    with contextlib.suppress(RESTError):
+        if way == "upsert":
+            client.load_table(NAME).upsert(old, ["id"])
+        else:
+            moved = rows(*(id + 100 for id in old["id"].to_pylist()), depot="riga")
+            client.load_table(NAME).overwrite(moved, "depot = 'riga'")
+    assert len(ids(table.scan())) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the table has only 1 and 2")
+def test_a_frame_does_not_overwrite_a_table_that_has_taken_its_tables_name(catalog):
+    filled(catalog.lake)
+    client = catalog.pyiceberg()
+    frame = pl.scan_iceberg(NAME, catalog=client).collect().lazy()
+    catalog.lake.drop_table("t")
+    table = filled(catalog.lake)
+    table.append(rows(3))
     with contextlib.suppress(RESTError):
         frame.sink_iceberg(NAME, mode="overwrite", catalog=client)
     assert ids(table.scan()) == [1, 2, 3]

@@ -1,11 +1,13 @@
 """Spark's write from a cache, a checkpoint or an RDD of its own table undoes no other write."""
 
 import itertools
+import threading
 
 import pytest
 from conftest import ids, rows
+from gateway import gateway
 
-from engines import EngineError
+from engines import EngineError, is_load_or_commit
 from engines.row_changes import contents
 from engines.test_iceberg_sources import RIVALS, filled, plus_one
 from engines.test_spark import start_spark
@@ -75,3 +77,41 @@ def test_spark_writes_from_no_copy_that_is_out_of_date(catalog, tmp_path, monkey
         check_copies(spark, catalog)
         check_a_cache_of_the_catalogs(spark, catalog)
         check_everyday_jobs(spark, catalog)
+
+
+class LateReports:
+    """Stands before the catalog. Once armed, it holds a report until the next load is answered."""
+
+    def __init__(self):
+        self.is_armed, self.is_held = False, threading.Event()
+        self.is_loaded, self.is_noted = threading.Event(), threading.Event()
+
+    def __call__(self, method, path, forward):
+        if self.is_armed and path.endswith("/metrics") and not self.is_held.is_set():
+            self.is_held.set()
+            self.is_loaded.wait(60)
+            reply = forward()
+            self.is_noted.set()
+            return reply
+        reply = forward()
+        if self.is_held.is_set() and is_load_or_commit(path):
+            self.is_loaded.set()
+            self.is_noted.wait(60)
+        return reply
+
+
+@pytest.mark.timeout(600)
+def test_a_late_report_of_a_query_does_not_pass_for_a_scan_by_the_next_write(
+    catalog, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("MASTER", "local[2]")
+    (table, name), reports = fresh(catalog.lake, key=["id"]), LateReports()
+    with gateway(catalog.url, reports) as catalog.url, start_spark(catalog, tmp_path) as spark:
+        source = spark.call("copy", name, "checkpoint")
+        table.append(rows(3))
+        reports.is_armed = True
+        spark.sql(f"FROM {name}")
+        assert reports.is_held.wait(60)
+        with pytest.raises(EngineError, match="newSession"):
+            spark.sql(f"INSERT OVERWRITE {name} {ADD_ONE.format(source)}")
+    assert reports.is_noted.is_set() and ids(table.scan()) == [1, 2, 3]
