@@ -22,7 +22,7 @@ An independent test with real engines, run by a model, then [lost saved writes](
 | Give the log the oldest load as the write's basis | Not built. The client's own commits would refuse it, so a sole writer could overwrite only once |
 | **Search other clients' commits between the oldest load and the one that writes** | Chosen. The log judges the rest as before, so no commit holds its place for longer |
 
-Three things narrow it and lose nothing. A handle that commits is no read, so a session that only writes is never refused. A scan that is reported during the write stands for the older loads.
+Three things narrow it and lose nothing. A handle that commits is no read, so a session that only writes is not refused, unless it first asks whether the table exists, as an overwrite by `saveAsTable` does. A scan that is reported during the write stands for the older loads.
 And a rewrite answers only for the rows that it takes, the keys that it writes and the range that it states.
 
 PyIceberg gets a 400, since a loop that refreshes after each conflict would never end. Spark gets a 409, since its retry may find that a late report has come.
