@@ -922,3 +922,6 @@ One that is marked open may be so only in part, and its file says which.
 - [Spark brought back a deleted row that only its second look had seen](spark-second-look-was-dropped.md)
 - [Spark's sink skipped the batches that a restore had undone, if those were all](spark-sink-went-on-after-a-resume.md)
 - [Two Spark threads lost an update if their table was cached](spark-threads-shared-a-cache.md)
+- [A late report of a query let Spark's next overwrite undo a saved write](late-report-passed-for-a-fresh-scan.md)
+- [After a mistyped pin, DuckDB 1.5's next commit was refused as a rename](missing-pin-taken-for-a-rename.md)
+- [Polars' overwrite through a copied catalog undid saved writes](polars-copied-catalog-forgot-its-loads.md)
