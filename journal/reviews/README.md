@@ -84,3 +84,4 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [Views in the connectors, long paths, and first rows](views-paths-and-first-rows.md)
 - [Old rows' keys, Flink's order, tombstones and times in a backup](stray-ids-order-and-backups.md)
 - [Shared searches, beacons, opened tables, old rows' keys and paths](searches-beacons-keys-and-paths.md)
+- [Stopped jobs, and subscribers' calls](stopped-jobs.md)

@@ -158,9 +158,9 @@ impl Change {
         writer.chain(self.offsets.iter().flat_map(|it| it.jobs()).map(|(job, _)| job))
     }
 
-    /// Whether it stops or resumes any job.
+    /// Whether it says anew which jobs are stopped. A restore that stops none ends every earlier stop.
     pub fn stops_or_resumes(&self) -> bool {
-        self.resumes.is_some() || self.restoring.as_ref().is_some_and(|it| !it.stops.is_empty())
+        self.resumes.is_some() || self.restoring.is_some()
     }
 }
 
@@ -184,6 +184,17 @@ impl Table {
     /// The place of a job that fits the table's rows.
     pub fn fitting_progress(&self, job: &Job) -> Progress {
         self.stopped.get(job).copied().unwrap_or_else(|| self.progress(job))
+    }
+
+    /// The same, but a subscriber that has yet to come takes over the place of its name.
+    fn inherited_progress(&self, job: &Job) -> Progress {
+        match (job, self.fitting_progress(job)) {
+            (Job::Subscriber(key), Progress::Nothing) => (self.namesakes(key))
+                .map(|earlier| self.fitting_progress(&Job::Subscriber(earlier)))
+                .find(|it| it.number() != Some(Reached::ENDED.version))
+                .unwrap_or(Progress::Nothing),
+            (_, own) => own,
+        }
     }
 
     /// The jobs that have a place, or are stopped.
@@ -223,7 +234,18 @@ impl Table {
     /// Replays what a commit does to the places of jobs.
     pub fn note_places(&mut self, Commit { mark, request, change, .. }: &Commit) {
         if change.replaces_table() || change.restoring.is_some() {
-            self.stopped = change.restoring.iter().flat_map(|it| &it.stops).cloned().collect();
+            let stops = change.restoring.iter().flat_map(|it| &it.stops).cloned().collect();
+            for (job, _) in std::mem::replace(&mut self.stopped, stops) {
+                // An instance that has saved nothing may have been told the place that no longer fits.
+                if let Job::Writer(name) = &job
+                    && !self.stopped.contains_key(&job)
+                    && change.token.as_ref().is_none_or(|own| own.name != *name)
+                    && let Some(stream) = self.streams.get_mut(name)
+                    && stream.epoch > stream.saved_by.unwrap_or(0)
+                {
+                    stream.epoch = stream.epoch.saturating_add(1);
+                }
+            }
         }
         if let Some(how) = change.resumes {
             self.resumed_at = mark.version;
@@ -288,13 +310,19 @@ impl State {
     pub(crate) fn check_jobs(&self, change: &Change, basis: Option<&Basis>) -> Result<(), Refusal> {
         let table = &self.table;
         let is_restore = matches!(change.operation, Operation::Restore(_));
-        if change.stops_or_resumes() && !self.required.has(STOPPED_JOBS)
+        let stops = change.restoring.as_ref().is_some_and(|it| !it.stops.is_empty());
+        if (stops || change.resumes.is_some()) && !self.required.has(STOPPED_JOBS)
             || change.restoring.is_some() && !is_restore
         {
             return Err(Refusal::Malformed);
         }
         if is_restore && basis.is_some_and(|basis| basis.version < table.resumed_at) {
             return Err(Refusal::Conflict(table.resumed_at, Reason::Replaced));
+        }
+        if let Some(&restore) = table.restores.get_max().filter(|_| change.resumes.is_some())
+            && basis.is_some_and(|basis| basis.version < restore)
+        {
+            return Err(Refusal::Conflict(restore, Reason::Replaced));
         }
         let offsets = change.offsets.iter().filter(|_| !table.stopped.is_empty());
         for (job, moved) in offsets.flat_map(|it| it.jobs()) {
@@ -323,7 +351,7 @@ impl Undoing {
         let kept = jobs.into_iter().filter_map(|job| {
             let at = now.progress(&job);
             let earlier = match (then, now.fitting_progress(&job)) {
-                (Some(then), _) => then.fitting_progress(&job),
+                (Some(then), _) => then.inherited_progress(&job),
                 (None, fitting @ Progress::Batch(Stream { saved: Some((_, mark)), .. }))
                     if mark.version <= target && now.resumed_at <= target =>
                 {

@@ -5,7 +5,7 @@ use std::fmt;
 use futures::{StreamExt, TryStreamExt};
 use ledgerline_format::feature::STOPPED_JOBS;
 use ledgerline_format::stopped::{Job, Progress, Undoing};
-use ledgerline_format::{Change, Table as Places};
+use ledgerline_format::{Basis, Change, Table as Places};
 use ledgerline_log::{Head, trimmed};
 use serde::Serialize;
 
@@ -68,7 +68,7 @@ impl Table {
     /// Lets all the stopped jobs go on, with one commit, and gives those that it has resumed.
     ///
     /// With [`Resume::Redo`] an instance that has [claimed](Self::claim_writer) its name is shut out,
-    /// so that it starts again from the earlier batch.
+    /// so that it starts again from the earlier batch. It conflicts with a restore that races it.
     pub async fn resume_jobs(&self, how: Resume) -> Result<Vec<StoppedJob>> {
         let places = &self.head().await?.state.table;
         let mut jobs = StoppedJob::all_in(places);
@@ -84,7 +84,8 @@ impl Table {
         }
         let resume =
             Change { operation: Operation::Alter, resumes: Some(how), ..Change::default() };
-        self.commit_change(resume, None).await.map(|_| jobs)
+        let basis = Basis { version: places.mark.version, read: None, seen: None };
+        self.commit_change(resume, Some(basis)).await.map(|_| jobs)
     }
 
     /// The jobs that a restore of `target` must stop, if it replaces the rows of `seen`.

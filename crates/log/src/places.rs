@@ -185,7 +185,10 @@ impl Logs {
         let Output::Live(known) = &mut place.output else { return None };
         let (known, now) = (&mut Arc::make_mut(known).state.table, &output.state.table);
         known.mark = now.mark;
-        let is_same = now.exists() && now.defined_at == known.defined_at;
+        let is_same = now.exists()
+            && now.defined_at == known.defined_at
+            && now.restores.get_max() <= known.restores.get_max()
+            && now.resumed_at == known.resumed_at;
         (is_same && source.state.table.subscribers_at == Some(subscribers_at)).then_some(place)
     }
 

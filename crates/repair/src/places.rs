@@ -198,6 +198,8 @@ impl Repair {
                     format!("was done with version {}, which {label} has lost", reached.version)
                 }
                 (Standing::At(_) | Standing::Ended, _) => continue,
+                // A restore has stopped it, and `resume` takes it back.
+                (Standing::Lost, _) if place.stopped().is_some() => continue,
                 (Standing::Lost, _) if matches!(place.output, Output::Gone) => {
                     format!("of {label} had its place in an output that is gone")
                 }

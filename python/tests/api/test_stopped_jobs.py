@@ -1,9 +1,11 @@
 """A restore stops the writers and subscribers whose work it undoes."""
 
+import contextlib
 import itertools
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import ledgerline as ll
 import pyarrow as pa
@@ -98,6 +100,33 @@ def test_undoing_the_restore_saves_no_batch_twice(scans, is_resumed):
     assert ids(scans.scan()) == [-2, -1, 0, 3, 100]
 
 
+def test_a_restore_that_ends_a_stop_shuts_out_whoever_claimed_during_it(scans):
+    whole = scans.version() - 1
+    scans.resume_jobs()
+    scans.restore(whole)
+    state = scans.claim_writer("gps")
+    assert (state.sequence, scans.restore(2).stopped) == (2, ())
+    with pytest.raises(ll.FencedError):
+        send(scans, 3, epoch=state.epoch)
+
+
+def test_an_instance_that_saved_the_undone_batches_goes_on_once_they_are_back(lake):
+    table = lake.create_table("t", IDS)
+    epoch = table.claim_writer("gps").epoch
+    send(table, 0, epoch=epoch)
+    table.restore(0)
+    table.restore(1)
+    assert not send(table, 1, epoch=epoch).replayed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for the old batch 1")
+def test_a_claims_next_batch_is_no_repeat_after_the_restore_is_undone(scans):
+    state = scans.claim_writer("gps")
+    scans.restore(scans.version() - 1)
+    with contextlib.suppress(ll.FencedError):
+        assert not send(scans, state.sequence + 1, 77, epoch=state.epoch).replayed
+
+
 def test_a_transaction_of_which_one_table_was_restored_does_not_pass_for_saved(lake):
     tables = [lake.create_table(name, IDS) for name in "ab"]
 
@@ -135,8 +164,8 @@ def test_a_writer_stays_stopped_once_the_restore_has_expired(lake):
     assert not send(table, 1).replayed
 
 
-def stage(lake, factor=1):
-    subscription = lake.table("bronze").subscribe(after=0, name="clean")
+def stage(lake, factor=1, subscription=None):
+    subscription = subscription or lake.table("bronze").subscribe(after=0, name="clean")
     while changes := subscription.poll(0.5):
         with lake.transaction() as transaction:
             statement = f"INSERT INTO silver SELECT id * {factor} FROM batch"
@@ -183,6 +212,82 @@ def test_a_stage_goes_on_after_a_restore_of_all_its_work(lake, silver, how, left
     lake.table("bronze").append({"id": [3]})
     stage(lake)
     assert (ids(silver.scan()), silver.stopped_jobs()) == (left, [])
+
+
+def copy_a_third_row(lake, silver, subscription=None):
+    def is_copied():
+        stage(lake, subscription=subscription)
+        return 3 in ids(silver.scan())
+
+    lake.table("bronze").append({"id": [3]})
+    wait_until(is_copied)
+
+
+def next_row(lake):
+    """The first that the stage is given when it starts."""
+    bronze = lake.table("bronze")
+    bronze.append({"id": [9]})
+    return ids(bronze.subscribe(name="clean").poll(30))[0]
+
+
+def pass_a_compaction(lake):
+    bronze = lake.table("bronze")
+    bronze.compact(effort="full")
+    wait_until(lambda: stage(lake) or bronze.subscribers() == {"clean": bronze.version()})
+
+
+def begin_again(lake):
+    lake.table("bronze").unsubscribe("clean")
+    lake.table("bronze").subscribe(after=2, name="clean")
+
+
+def drop_and_undrop(lake):
+    lake.drop_table("silver")
+    pass_a_compaction(lake)
+    lake.undrop_table("silver")
+
+
+@pytest.mark.parametrize("detour", [begin_again, drop_and_undrop])
+def test_a_stage_goes_back_past_the_start_that_its_record_has(lake, silver, detour):
+    detour(lake)
+    copy_a_third_row(lake, silver)
+    assert [job.goes_back_to for job in silver.restore(1).stopped] == [1]
+    silver.resume_jobs()
+    assert next_row(lake) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it goes on after the row 2")
+@pytest.mark.parametrize(("detour", "target"), [(begin_again, 1), (drop_and_undrop, 0)])
+def test_a_stage_that_has_a_later_start_skips_no_undone_row(lake, silver, detour, target):
+    detour(lake)
+    silver.restore(target)
+    silver.resume_jobs()
+    with contextlib.suppress(ll.InvalidInputError, ll.ExpiredError):
+        assert next_row(lake) == target + 1
+
+
+@pytest.mark.xfail(strict=True, raises=ll.ExpiredError, reason="its record has lost its start")
+def test_a_stage_that_has_passed_a_compaction_is_resumed_at_its_start(lake, silver):
+    pass_a_compaction(lake)
+    silver.restore(0)
+    silver.resume_jobs()
+    assert next_row(lake) == 1
+
+
+def test_a_stage_that_idles_through_a_restore_does_not_spoil_its_place(lake, silver):
+    bronze = lake.table("bronze")
+    idle = bronze.subscribe(name="clean")
+    copy_a_third_row(lake, silver, idle)
+    silver.restore(1)
+    silver.resume_jobs()
+    bronze.compact(effort="full")
+    assert idle.poll(2) is None
+    assert next_row(lake) == 2
+
+
+def test_a_repair_takes_no_stopped_stage_for_damage(folder, silver):
+    silver.restore(1)
+    assert run_json("--lake", folder, "repair")["unrepaired"] == []
 
 
 def test_a_restore_of_its_source_stops_no_stage(lake, silver):
@@ -295,6 +400,52 @@ def test_an_append_that_races_a_restore_goes_only_with_its_stopped_writer(uri, p
     assert [(job.name, job.reached) for job in restored.stopped] == [("gps", 3)]
     assert ids(table.scan()) == [0, 101, 102]
     assert send(table, 1, 101, writer="new").replayed
+
+
+def held_at_segment(uri, proxy, number, rival):
+    """A handle whose segment of this number goes out only after `rival` has run."""
+    segments, lock = set(), threading.Lock()
+
+    def hook(method, path, forward):
+        with lock:
+            if method == "PUT" and "/log/" in path and path not in segments:
+                segments.add(path)
+                if len(segments) == number:
+                    rival()
+        return forward()
+
+    return ll.open(uri, storage_options=proxy(hook), hedge=False)
+
+
+def test_a_resume_skips_no_job_that_a_racing_restore_has_stopped(uri, proxy):
+    table = ll.open(uri).create_table("t", IDS)
+    send(table, 0, writer="good")
+    send(table, 0)
+    table.restore(1)
+    slow = held_at_segment(uri, proxy, 1, lambda: table.restore(0))
+    with pytest.raises(ll.ConflictError):
+        slow.table("t").resume_jobs(skip=True)
+    assert [job.name for job in table.stopped_jobs()] == ["good", "gps"]
+
+
+def test_a_batch_is_not_saved_again_behind_a_queued_restore_that_brings_it_back(uri, proxy):
+    table, calls = ll.open(uri).create_table("t", IDS), []
+    send(table, 0)
+    send(table, 1)
+    table.restore(1)
+    operator, writer = (ll.open(uri, via="direct").table("t") for _ in range(2))
+
+    def queue_both():
+        for call in (lambda: operator.restore(2), lambda: send(writer, 1)):
+            calls.append(pool.submit(call))
+            wait(calls, 0.4)
+
+    with ThreadPoolExecutor(2) as pool:
+        # The rename's part is in the table's log, and its verdict is late.
+        held_at_segment(uri, proxy, 2, queue_both).rename_table("t", "renamed")
+    restore, batch = calls
+    assert batch.result().replayed == (restore.exception() is None)
+    assert ids(table.scan()) == [0, 1]
 
 
 def test_a_restores_copies_have_the_columns_of_their_revision(uri, proxy):

@@ -608,6 +608,27 @@ def test_a_streams_batch_that_raced_a_restore_is_saved_once_when_it_is_replayed(
     catalog.check("t", native.scan())
 
 
+def test_a_streams_batch_that_outlived_a_racing_restore_is_not_saved_again(catalog):
+    native = catalog.lake.create_table("t", SCHEMA)
+    summary = {"spark.sql.streaming.queryId": "q", "spark.sql.streaming.epochId": "0"}
+    native.append(rows(8))
+    native.append(rows(9))
+    batches, lock = [rows(0)], threading.Lock()
+
+    def send_first(method, path, forward):
+        with lock:
+            if method == "PUT" and "/log/" in path and batches:
+                catalog.load("t").append(batches.pop(), summary)
+        return forward()
+
+    with gateway(catalog.endpoint, send_first) as url:
+        slow = ll.open(catalog.uri, {"endpoint": url}, via="direct", timeout=60).table("t")
+        assert slow.restore(1).stopped == ()
+    assert ids(native.scan()) == [0, 8]
+    catalog.load("t").append(rows(0), summary)
+    assert ids(native.scan()) == [0, 8]
+
+
 @pytest.mark.parametrize("target", ["before", "after"])
 def test_a_batch_that_is_saved_again_is_not_doubled_by_a_racing_restore(catalog, target):
     """That restore would bring back the first copy, or hide the second from the next replay."""

@@ -194,7 +194,9 @@ impl Table {
             let source = logs.unless_gone(key.table).await?;
             let record = source.and_then(|it| it.state.table.subscribers.get(name).copied());
             let is_ahead = |it: &Subscriber| {
-                (it.id, it.output) == (key.id, Some(self.id)) && it.follows > Some(at.version)
+                (it.id, it.output) == (key.id, Some(self.id))
+                    && it.version > at.version
+                    && it.follows != Some(at.version)
             };
             let Some(record) = record.filter(is_ahead) else { return Ok(()) };
             let back = Subscriber {
@@ -266,7 +268,7 @@ pub(super) fn lost(place: &Place) -> Error {
     let name = &place.key.name;
     Error::Expired(format!(
         "the place of the subscriber {name:?} was saved in a table that is gone, or that has lost \
-         its last commits. {BEGIN_AGAIN}"
+         its last commits, or all its work to a restore. {BEGIN_AGAIN}"
     ))
 }
 

@@ -104,3 +104,17 @@ async fn a_full_table_says_so() {
     assert!(error.to_string().contains("8192 offsets at most"), "{error}");
     assert!(matches!(save(&table, "", None, 1).await, Err(Error::InvalidInput(_))));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "has undone this batch")]
+async fn a_batch_that_outlived_an_older_releases_restore_is_not_called_undone() {
+    use ledgerline_format::{Basis, Change, Filter, Operation, Token};
+    let table = World::new(1).table("t", &[]).await;
+    let batch = table.once(Token { name: "gps".to_owned(), epoch: 0, sequence: 0 });
+    batch.append(rows(&[(1, 1)])).await.unwrap();
+    let (operation, replaces) = (Operation::Restore(0), Some(Filter::ALL));
+    let restore = Change { operation, replaces, ..Change::default() };
+    table.commit_change(restore, Some(Basis { version: 0, read: None, seen: None })).await.unwrap();
+    assert_eq!(latest(&table).await, [(1, 1)]);
+    assert!(batch.append(rows(&[(1, 1)])).await.unwrap().replayed);
+}
