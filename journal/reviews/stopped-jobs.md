@@ -9,6 +9,7 @@ A model that wrote none of it read [what a restore does to jobs](../stopped-jobs
 - [A writer skipped batches after a second restore](../bugs/a-claim-outlived-its-stop.md). Only the load found this. The others came from reading.
 - [A batch was doubled behind a queued restore](../bugs/a-batch-was-doubled-behind-a-queued-restore.md).
 - [`resume --skip` skipped a job that it did not list](../bugs/a-resume-skipped-an-unlisted-job.md).
+- [A batch that had come back was denied](../bugs/a-batch-that-came-back-was-denied.md).
 - [An idle stage spoilt its resumed place](../bugs/an-idle-stage-spoilt-its-resumed-place.md).
 - [`repair` took a stopped stage for damage](../bugs/repair-took-a-stopped-stage-for-damage.md).
 
@@ -27,7 +28,7 @@ The first four have expected failures. None of their remedies was tried.
 ## What held
 
 - **Load.** Twelve named writers and three stages wrote one table through two relays, beside a maintainer, compactions, a process that restored to recent versions and another that resumed. Every few seconds one process was killed or frozen. In each version that was read, each job's rows had to be a prefix of its input, once each.
-  Two runs of 80 s made 8,354 versions, with 90 restores, 844 stops and 60 faults. One run was clean, and the other found the writer that skipped. LOADAFTER
+  Two runs of 80 s made 8,354 versions, with 90 restores, 844 stops and 60 faults. One run was clean, and the other found the writer that skipped. With the fix, a run of 150 s with that seed broke no rule in 6,299 versions, 74 restores and 60 faults. A seed does not fix the timing. At its end the stages were up to 11 rows behind after 12 s, with their places right. Why they were slow is not known.
 - **A model of one writer** met 5,300 random sends, repeats, restores to any version, resumes and skips, with no difference.
 - **Release 0.4.0** read and verified a table with stopped jobs. It refused to write, claim, restore, pin, rename, drop, vacuum, maintain or back up that table, and harmed nothing. Its backup and its vacuum of the whole lake then fail.
   As a relay it saved nothing there. A writer that was left to choose went round it, and one that was told to use only relays got `CommitUnknownError`.
