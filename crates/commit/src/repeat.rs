@@ -273,8 +273,10 @@ async fn batch_lies_after(
         };
         let retired = || Error::Unavailable("cleanup overtook the search; try again".to_owned());
         let root = log.root(checkpoint).await?.ok_or_else(retired)?;
-        let saved = root.state.table.streams.get(&token.name).and_then(|stream| stream.saved);
-        if saved.is_none_or(|(it, _)| it < token.sequence) && stands(checkpoint.mark.version) {
+        // A restore may have brought back batches that lie past a stopped writer's own place.
+        let (table, job) = (&root.state.table, Job::Writer(token.name.clone()));
+        let saved = table.progress(&job).number().max(table.fitting_progress(&job).number());
+        if saved < Some(token.sequence) && stands(checkpoint.mark.version) {
             return Ok((checkpoint.mark.version + 1, true));
         }
     }

@@ -110,6 +110,14 @@ def test_a_restore_that_ends_a_stop_shuts_out_whoever_claimed_during_it(scans):
         send(scans, 3, epoch=state.epoch)
 
 
+def test_a_batch_that_was_brought_back_is_found_behind_a_checkpoint(lake, scans):
+    whole = scans.version() - 1
+    scans.resume_jobs()
+    scans.restore(whole)
+    wait_until(lambda: [scans.append({"id": [7]}) for _ in range(20)] and lake.verify().checkpoints)
+    assert send(scans, 1).version == whole - 1
+
+
 def test_an_instance_that_saved_the_undone_batches_goes_on_once_they_are_back(lake):
     table = lake.create_table("t", IDS)
     epoch = table.claim_writer("gps").epoch
