@@ -925,3 +925,11 @@ One that is marked open may be so only in part, and its file says which.
 - [A late report of a query let Spark's next overwrite undo a saved write](late-report-passed-for-a-fresh-scan.md)
 - [After a mistyped pin, DuckDB 1.5's next commit was refused as a rename](missing-pin-taken-for-a-rename.md)
 - [Polars' overwrite through a copied catalog undid saved writes](polars-copied-catalog-forgot-its-loads.md)
+- [A batch that a restore had brought back was said never to have been saved](a-batch-that-came-back-was-denied.md)
+- [A batch was saved again behind a queued restore that brought it back](a-batch-was-doubled-behind-a-queued-restore.md)
+- [A writer skipped batches after a second restore had ended its stop](a-claim-outlived-its-stop.md)
+- [`resume --skip` skipped a job that it did not list](a-resume-skipped-an-unlisted-job.md)
+- [A resumed stage went on from a later place than it was told](a-resumed-stage-kept-a-later-start.md)
+- [A stage that idled through a restore spoilt its resumed place](an-idle-stage-spoilt-its-resumed-place.md)
+- [Every poll failed on Python 3.10](no-poll-on-python-3-10.md)
+- [`repair` took a stopped stage for damage](repair-took-a-stopped-stage-for-damage.md)
