@@ -910,3 +910,26 @@ One that is marked open may be so only in part, and its file says which.
 - [Nothing expired after an undrop, for as long as the table had been dropped](nothing-expired-after-an-undrop.md)
 - [Rows that were staged for a replace were saved under other columns](rows-for-a-replace-went-under-other-columns.md)
 - [Only the first file decided the type of a new column](the-first-file-typed-a-new-column.md)
+- [The audit log gave a create with rows the version before them](audit-log-had-the-empty-version.md)
+- [The history of grants hid a revocation](history-hid-a-revocation.md)
+- [A lake's long address was blamed on "0 imported files"](long-address-blamed-imports.md)
+- [The nulls of a column that an upload lacked were not weighed](missing-columns-were-not-weighed.md)
+- [One long text in a column of lists stopped the maintainer](one-long-text-stopped-the-maintainer.md)
+- [Row groups that waited for their file filled the catalog](waiting-row-groups-filled-the-catalog.md)
+- [A Flink query of a serializable table was refused when half of it was saved](flink-serializable-source-half-saved.md)
+- [What Spark collected from a cache did not count as read](spark-collect-of-a-cache.md)
+- [Spark took a session's own commits for others', and refused a table's only writer](spark-many-reads-forgot-own-commits.md)
+- [Spark brought back a deleted row that only its second look had seen](spark-second-look-was-dropped.md)
+- [Spark's sink skipped the batches that a restore had undone, if those were all](spark-sink-went-on-after-a-resume.md)
+- [Two Spark threads lost an update if their table was cached](spark-threads-shared-a-cache.md)
+- [A late report of a query let Spark's next overwrite undo a saved write](late-report-passed-for-a-fresh-scan.md)
+- [After a mistyped pin, DuckDB 1.5's next commit was refused as a rename](missing-pin-taken-for-a-rename.md)
+- [Polars' overwrite through a copied catalog undid saved writes](polars-copied-catalog-forgot-its-loads.md)
+- [A batch that a restore had brought back was said never to have been saved](a-batch-that-came-back-was-denied.md)
+- [A batch was saved again behind a queued restore that brought it back](a-batch-was-doubled-behind-a-queued-restore.md)
+- [A writer skipped batches after a second restore had ended its stop](a-claim-outlived-its-stop.md)
+- [`resume --skip` skipped a job that it did not list](a-resume-skipped-an-unlisted-job.md)
+- [A resumed stage went on from a later place than it was told](a-resumed-stage-kept-a-later-start.md)
+- [A stage that idled through a restore spoilt its resumed place](an-idle-stage-spoilt-its-resumed-place.md)
+- [Every poll failed on Python 3.10](no-poll-on-python-3-10.md)
+- [`repair` took a stopped stage for damage](repair-took-a-stopped-stage-for-damage.md)
