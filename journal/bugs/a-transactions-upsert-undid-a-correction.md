@@ -11,4 +11,4 @@ To have the statement read its table would have been shorter. But then any strea
 
 **Test.** `sql/test_upserts_from_tables.py`, and `transaction that upserts from s` in `sql/test_races.py`.
 
-**Cost.** The statement reads its table's version, and the commit first reads its sources' logs. A second try writes to those logs. It is refused if both a source and one of its keys change, and nothing can yield to its first try. It is untimed.
+**Cost.** The statement reads its table's version, and the commit first reads its sources' logs. A second try writes to those logs. It is refused if both a source and one of its keys change, and nothing can yield to its first try. A source that is dropped before the commit counts as changed since its last commit, which can refuse too much. It is untimed.

@@ -95,3 +95,13 @@ def test_a_job_yields_to_an_upsert_from_a_table(lake, table):
         job.table(table).update({"depot": "'job'"}, "id = 1")
         lake.sql("INSERT OR REPLACE INTO shipments SELECT * FROM feed")
     assert table.scan().to_arrow()["depot"].to_pylist() == ["rome"]
+
+
+@known("a dropped source counts as changed since its last commit", ll.ConflictError)
+def test_a_transactions_upsert_outlives_its_source(lake, table):
+    lake.create_table("feed", SCHEMA).append(rows(1, depot="rome"))
+    table.append(rows(1))
+    with lake.transaction() as transaction:
+        transaction.sql("INSERT OR REPLACE INTO shipments SELECT * FROM feed")
+        lake.drop_table("feed")
+    assert table.scan().to_arrow()["depot"].to_pylist() == ["rome"]

@@ -48,7 +48,6 @@ def test_it_does_not_undo_a_correction_of_both(lake, other, source, has_read_bef
         (OF_KEY, [10, 20]),
         (OF_SOURCE, [10, 20]),
         (f"{OF_SOURCE}; INSERT OR REPLACE INTO people VALUES (3, 3)", [10, 20, 3]),
-        ("DROP TABLE staging", [10, 20]),
     ],
 )
 def test_it_lands_after_a_change_of_one(lake, other, source, on_conflict, rival, left):
