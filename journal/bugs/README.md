@@ -933,3 +933,5 @@ One that is marked open may be so only in part, and its file says which.
 - [A stage that idled through a restore spoilt its resumed place](an-idle-stage-spoilt-its-resumed-place.md)
 - [Every poll failed on Python 3.10](no-poll-on-python-3-10.md)
 - [`repair` took a stopped stage for damage](repair-took-a-stopped-stage-for-damage.md)
+- [A transaction's upsert from a table undid a correction](a-transactions-upsert-undid-a-correction.md)
+- [An older release lost its check of a view](an-older-release-lost-its-check-of-a-view.md)
