@@ -935,3 +935,4 @@ One that is marked open may be so only in part, and its file says which.
 - [`repair` took a stopped stage for damage](repair-took-a-stopped-stage-for-damage.md)
 - [A transaction's upsert from a table undid a correction](a-transactions-upsert-undid-a-correction.md)
 - [An older release lost its check of a view](an-older-release-lost-its-check-of-a-view.md)
+- [A maintainer that took over shards waited for room that it had](a-takeover-of-shards-waited-for-room-that-it-had.md)
