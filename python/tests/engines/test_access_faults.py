@@ -17,7 +17,7 @@ import ledgerline as ll
 import requests
 from conftest import wait_until
 
-from engines.users import Guarded
+from engines.users import Guarded, request
 
 USERS = ["ada", "bob", "eve"]
 SECONDS = float(os.environ.get("ACCESS_SECONDS", 15))
@@ -56,7 +56,7 @@ def test_no_fault_lets_a_load_outlast_a_revocation_or_miss_a_grant(
         while not stop.wait(0.01):
             began = time.monotonic()
             with contextlib.suppress(requests.RequestException):
-                answer = requests.get(f"{url}/v1/namespaces/sales/tables/orders", headers=headers)
+                answer = request("GET", f"{url}/v1/namespaces/sales/tables/orders", headers=headers)
                 loads.append((user, began, time.monotonic(), answer.status_code))
 
     def strike() -> None:

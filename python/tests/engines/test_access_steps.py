@@ -120,13 +120,16 @@ def test_history_has_the_revocation_of_a_grant_that_landed_just_before_it(guarde
 def test_the_audit_log_has_each_commits_own_version(guarded):
     guarded.lake.grant("write", whole_lake=True, users="ada")
     rival, has_appended = guarded.lake.table("sales.orders"), threading.Event()
+    # A put that is held is sent again, and its copies come here at once.
+    one_at_a_time = threading.Lock()
 
     def hook(method, path, forward):
         reply = forward()
-        is_due = method == "PUT" and "/log/" in path and not has_appended.is_set()
-        if is_due and rival.history()[0].user == "ada":
-            has_appended.set()
-            rival.append(rows(9))
+        if method == "PUT" and "/log/" in path:
+            with one_at_a_time:
+                if not has_appended.is_set() and rival.history()[0].user == "ada":
+                    has_appended.set()
+                    rival.append(rows(9))
         return reply
 
     with gateway(guarded.endpoint, hook) as store:

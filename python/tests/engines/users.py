@@ -117,6 +117,13 @@ def role_on_ceph() -> str:
     return f"arn:aws:iam:::role/{name}"
 
 
+def request(method: str, url: str, **more: Any) -> requests.Response:
+    with requests.Session() as session:
+        # Its look for proxies walks the environment, which another thread may be changing.
+        session.trust_env = False
+        return session.request(method, url, **more)
+
+
 class Guarded:
     """A lake with the tables `sales.orders` and `hr.pay`, and no grants.
 
@@ -169,10 +176,7 @@ class Guarded:
         self, token: str, method: str, path: str, headers: Json | None = None, **more: Any
     ) -> requests.Response:
         headers = {"authorization": f"Bearer {token}"} | (headers or {})
-        with requests.Session() as session:
-            # Its look for proxies walks the environment, which another thread may be changing.
-            session.trust_env = False
-            return session.request(method, f"{self.url}/v1/{path}", headers=headers, **more)
+        return request(method, f"{self.url}/v1/{path}", headers=headers, **more)
 
     def ask(self, user: str, method: str, path: str, **more: Any) -> requests.Response:
         return self.call(self.issuer.token(user), method, path, **more)
