@@ -3,6 +3,7 @@
 import gzip
 import resource
 import uuid
+from pathlib import Path
 
 import ledgerline as ll
 import pyarrow as pa
@@ -36,12 +37,13 @@ def repeated(length, rows, letter="x"):
 
 
 def send(guarded, schema, file, rows, **first):
-    """To a catalog that goes by 512 MB, and ends if it takes 2 GiB."""
+    """To a catalog that goes by 512 MB, and may never hold 1.5 GiB."""
     guarded.lake.create_table("hr.notes", schema).append(pa.Table.from_pylist([first], schema))
     guarded.lake.grant("write", tables="hr.notes", users="ada")
     server = guarded.serve("--memory-limit", "512MB")
     guarded.url = server.url
-    resource.prlimit(server.process.pid, resource.RLIMIT_DATA, (2 << 30, 2 << 30))
+    # This counts the addresses that the allocator only reserves, which can be over a GiB more.
+    resource.prlimit(server.process.pid, resource.RLIMIT_DATA, (3 << 30, 3 << 30))
     resource.prlimit(server.process.pid, resource.RLIMIT_CORE, (0, 0))
     table = guarded.pyiceberg("ada").load_table("hr.notes")
     uri = f"{table.properties['write.data.path']}/{uuid.uuid4()}.parquet"
@@ -55,8 +57,12 @@ def send(guarded, schema, file, rows, **first):
         record_count=rows,
         file_size_in_bytes=len(file),
     )
-    with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
-        append.append_data_file(entry)
+    try:
+        with table.transaction() as within, within.update_snapshot().fast_append() as append:
+            append.append_data_file(entry)
+    finally:
+        status = Path(f"/proc/{server.process.pid}/status").read_text()
+        assert int(status.split("VmHWM:")[1].split()[0]) << 10 < 1536 * MIB
     return guarded.lake.table("hr.notes")
 
 
