@@ -23,6 +23,17 @@ const FIRST_APPEND_BLOCK: u64 = 1 << 32;
 const BLOCKS_PER_DAY: u64 = 20;
 const RETYPED: &str = "a column has changed its type";
 const DEPOTS: [&str; 6] = ["Antwerp", "Busan", "Durban", "Gdansk", "Santos", "Tacoma"];
+const PADDED_DEPOTS: [[u8; 8]; 6] =
+    [*b"Antwerp ", *b"Busan   ", *b"Durban  ", *b"Gdansk  ", *b"Santos  ", *b"Tacoma  "];
+/// The two digits of each byte.
+static HEX: [[u8; 2]; 256] = {
+    let (digits, mut all, mut byte) = (b"0123456789abcdef", [[0; 2]; 256], 0);
+    while byte < 256 {
+        all[byte] = [digits[byte / 16], digits[byte % 16]];
+        byte += 1;
+    }
+    all
+};
 
 pub static SCHEMA: LazyLock<SchemaRef> = LazyLock::new(|| {
     let numbers =
@@ -91,15 +102,14 @@ impl Lot {
     }
 
     fn batch(&self, tag: Tag, day: impl Fn(u64) -> i64) -> Result<RecordBatch> {
-        let ids: Vec<_> = self.blocks.clone().flat_map(|block| keys(block, self.rows)).collect();
-        let numbers = |value: &dyn Fn(u64) -> i64| -> ArrayRef {
-            Arc::new(Int64Array::from_iter_values(ids.iter().map(|id| value(*id))))
-        };
+        let mut ids = Vec::new();
+        self.blocks.clone().for_each(|block| ids.extend(keys(block, self.rows)));
+        let numbers = |values: Vec<i64>| -> ArrayRef { Arc::new(Int64Array::from(values)) };
         let columns = vec![
-            numbers(&|id| id as i64),
-            numbers(&day),
-            numbers(&|_| tag as i64),
-            numbers(&|id| grams(id, tag)),
+            numbers(ids.iter().map(|id| *id as i64).collect()),
+            numbers(ids.iter().map(|id| day(*id)).collect()),
+            numbers(vec![tag as i64; ids.len()]),
+            numbers(ids.iter().map(|id| grams(*id, tag)).collect()),
             Arc::new(depots(&ids, tag)?),
         ];
         Ok(RecordBatch::try_new(SCHEMA.clone(), columns)?)
@@ -120,11 +130,12 @@ pub fn grams(id: u64, tag: Tag) -> i64 {
 
 /// A town and a code. The code does not compress, so that a thousand rows make 20 to 32 KB.
 fn write_depot(id: u64, tag: Tag, text: &mut Vec<u8>) {
-    let code = scramble(!id ^ tag);
-    let digit = |place| b"0123456789abcdef"[(code >> (60 - 4 * place)) as usize % 16];
-    text.extend_from_slice(DEPOTS[grams(id, tag) as usize % DEPOTS.len()].as_bytes());
-    text.push(b' ');
-    text.extend_from_slice(&std::array::from_fn::<_, 12, _>(digit));
+    let (town, code) = (grams(id, tag) as usize % DEPOTS.len(), scramble(!id ^ tag).to_be_bytes());
+    // Copies of a fixed length need no call, and no guess at the town's.
+    let length = text.len() + DEPOTS[town].len() + 1;
+    text.extend_from_slice(&PADDED_DEPOTS[town]);
+    text.truncate(length);
+    text.extend_from_slice(std::array::from_fn::<_, 6, _>(|it| HEX[code[it] as usize]).as_flattened());
 }
 
 fn depots(ids: &[u64], tag: Tag) -> Result<StringArray> {

@@ -11,7 +11,7 @@ use crate::value::{Cell, for_each};
 
 /// One row in so many is looked at, within the two limits.
 const ROWS_A_SAMPLE: usize = 16;
-const LEAST_SAMPLES: usize = 256;
+const LEAST_SAMPLES: usize = 64;
 const MOST_SAMPLES: usize = 4096;
 
 /// Whether a sample suggests that over half of a column's values differ. False if it is nested.

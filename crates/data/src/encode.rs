@@ -48,8 +48,8 @@ pub struct Encoder {
     fields: Vec<Field>,
     schema: SchemaRef,
     root: TypePtr,
+    leaves: SchemaDescriptor,
     properties: Arc<WriterProperties>,
-    columns: ArrowRowGroupWriterFactory,
 }
 
 impl Encoder {
@@ -88,8 +88,7 @@ impl Encoder {
             properties = properties.set_column_dictionary_enabled(column.path().clone(), false);
         }
         let (root, properties) = (parquet.root_schema_ptr(), Arc::new(properties.build()));
-        let columns = factory(&root, &schema, properties.clone()).map_err(invalid)?;
-        Ok(Self { shape, options, fields, schema, root, properties, columns })
+        Ok(Self { shape, options, fields, schema, root, leaves: parquet, properties })
     }
 
     /// A row group of a large write is worth more work to make smaller.
@@ -120,18 +119,15 @@ impl Encoder {
         let parts = |root| batches.iter().map(move |batch| batch.column(root));
         let is_odd = |root| parts(root).any(|column| has_odd_floats(column));
         let odd = Vec::from_iter((0..self.fields.len()).map(is_odd));
-        if !is_large && !odd.contains(&true) {
-            return self.columns.create_column_writers(0);
-        }
         let mut properties = (*self.properties).clone().into_builder();
         if is_large {
             properties = properties.set_compression(self.options.large_compression);
         }
-        let leaves = SchemaDescriptor::new(self.root.clone());
-        for (leaf, column) in leaves.columns().iter().enumerate() {
-            let root = leaves.get_column_root_idx(leaf);
+        let leaves = self.leaves.columns().iter().enumerate();
+        for (leaf, column) in leaves.filter(|(_, it)| self.properties.dictionary_enabled(it.path())) {
+            let root = self.leaves.get_column_root_idx(leaf);
             if odd[root] && matches!(column.physical_type(), Type::FLOAT | Type::DOUBLE)
-                || is_large && is_mostly_distinct(&Vec::from_iter(parts(root)))
+                || is_mostly_distinct(&Vec::from_iter(parts(root)))
             {
                 properties = properties.set_column_dictionary_enabled(column.path().clone(), false);
             }

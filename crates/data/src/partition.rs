@@ -131,11 +131,15 @@ pub fn split(shape: &Shape, batch: RecordBatch) -> Result<Vec<Share>> {
     }
     let values = partitions.iter().map(|partition| values(shape, partition, &batch));
     let values = values.collect::<Result<Vec<_>>>()?;
+    let runs = arrow::compute::partition(&values).map_err(invalid)?.ranges();
+    // Most batches of a stream have one partition.
+    let rows = if runs.len() == 1 { 1 } else { batch.num_rows() };
+    let keyed = Vec::from_iter(values.iter().map(|array| array.slice(0, rows)));
     let types = values.iter().map(|array| SortField::new(array.data_type().clone()));
-    let keys = RowConverter::new(types.collect()).and_then(|rows| rows.convert_columns(&values));
+    let keys = RowConverter::new(types.collect()).and_then(|rows| rows.convert_columns(&keyed));
     let keys = keys.map_err(invalid)?;
     let mut members = BTreeMap::<_, Vec<u32>>::new();
-    for run in arrow::compute::partition(&values).map_err(invalid)?.ranges() {
+    for run in runs {
         members.entry(keys.row(run.start)).or_default().extend(run.map(|row| row as u32));
     }
     let share = |(key, members): (arrow::row::Row<'_>, Vec<u32>)| {

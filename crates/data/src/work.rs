@@ -13,7 +13,7 @@ use tokio::task::JoinHandle;
 use crate::memory::Allowance;
 
 /// Less work than this costs more to hand to a thread than to do.
-const INLINE_BYTES: u64 = 256 << 10;
+pub const INLINE_BYTES: u64 = 256 << 10;
 const SORTED_ALONE: usize = 1 << 20;
 /// A container may have all of a machine's cores and little of its memory.
 const MEMORY_PER_THREAD: u64 = 256 << 20;

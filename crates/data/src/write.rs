@@ -17,7 +17,7 @@ use parquet::basic::{Compression, ZstdLevel};
 
 use crate::encode::{self, Encoder, Group};
 use crate::partition::Share;
-use crate::work::{Task, compute, parallelism};
+use crate::work::{INLINE_BYTES, Task, compute, parallelism};
 use crate::{RowOrder, Shape, budget, checksums, invalid, partition, stats};
 
 const SLICE_ROWS: usize = 64 << 10;
@@ -232,12 +232,13 @@ impl Writer {
             stats::note_filled(&self.shape.definition().fields, batch.columns(), filled);
         }
         for slice in slices(batch).filter(|slice| slice.num_rows() > 0) {
-            let shape = self.shape.clone();
-            if shape.definition().partition_by.is_empty() {
+            let (shape, bytes) = (self.shape.clone(), weight(&slice));
+            if shape.definition().partition_by.is_empty()
+                || bytes <= INLINE_BYTES && self.splitting.is_empty() && self.rows.piles.len() <= 1
+            {
                 self.pile_up(partition::split(&shape, slice)?).await?;
                 continue;
             }
-            let bytes = weight(&slice);
             let split = compute(bytes, move || partition::split(&shape, slice));
             self.splitting.push_back(Task::spawn(split));
             let arrays = (self.rows.piles.len() * batch.num_columns()).max(1);
@@ -303,11 +304,17 @@ impl Writer {
     async fn encode(&mut self, (key, rows): (Vec<u8>, Pile<RecordBatch>)) -> Result<()> {
         let (encoder, is_large) = (self.encoder.clone(), self.is_large);
         let beside = self.at_once(rows.bytes, self.threads);
-        self.encoding.push_back(Task::spawn(compute(rows.bytes, move || {
+        let is_alone = self.encoding.is_empty() && self.rows.piles.is_empty();
+        let is_quick = rows.bytes <= INLINE_BYTES;
+        let encoded = compute(rows.bytes, move || {
             let group = encoder.encode(rows.items, is_large)?;
             let bytes = encode::size(&group);
             Ok((key, Pile { partition: rows.partition, items: vec![group], bytes }))
-        })));
+        });
+        if is_alone && is_quick {
+            return self.add_group(encoded.await?).await;
+        }
+        self.encoding.push_back(Task::spawn(encoded));
         while self.encoding.len() > beside || self.encoding.front().is_some_and(Task::is_finished) {
             self.collect_group().await?;
         }
@@ -316,7 +323,10 @@ impl Writer {
 
     async fn collect_group(&mut self) -> Result<()> {
         let Some(oldest) = self.encoding.pop_front() else { return Ok(()) };
-        let (key, group) = oldest.await?;
+        self.add_group(oldest.await?).await
+    }
+
+    async fn add_group(&mut self, (key, group): (Vec<u8>, Pile<Group>)) -> Result<()> {
         let Some((key, full)) = self.groups.add(key, group, self.target_bytes) else {
             return Ok(());
         };

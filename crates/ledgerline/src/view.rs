@@ -259,7 +259,7 @@ impl TableView {
     }
 
     /// Tells damage from cleanup, which takes expired versions and a late transaction's own files.
-    async fn explain(&self, error: Error) -> Error {
+    pub(crate) async fn explain(&self, error: Error) -> Error {
         let Error::Corrupt { key, .. } = &error else { return error };
         let mut own = self.overlay.added.iter().map(|live| &live.file.location);
         let Some(Location::Own(name)) = own.find(|at| at.key(self.table.id).as_ref() == Some(key))

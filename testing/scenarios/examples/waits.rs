@@ -241,7 +241,8 @@ async fn main() {
     let (counts, commits) = (world.take_counts(), waits.len() as f64);
     let (puts, gets) =
         ((counts.creates + counts.puts) as f64 / commits, counts.gets as f64 / commits);
-    println!("a commit: {puts:.2} puts, {gets:.1} gets; ${:.2} a million", puts * 5.0 + gets * 0.4);
+    let (dollars, kb) = (puts * 5.0 + gets * 0.4, counts.bytes_written as f64 / commits / 1e3);
+    println!("a commit: {puts:.2} puts of {kb:.1} KB, {gets:.1} gets; ${dollars:.2} a million");
 }
 
 /// The longest time with no commit to the hottest table, within these seconds.

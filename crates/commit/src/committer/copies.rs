@@ -4,43 +4,55 @@
 //! thousands of logs would spend more on copies than on all else, and slow the store with them. So the
 //! more it writes, the more must be at stake. journal/hedging.md has the figures.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{Record, Segment};
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
+use super::rate::{Rate, knob};
 use super::receipts::EarlyTurns;
 
 /// A process that puts no more segments than this in a second can afford all the copies that pay.
 const AMPLE_RATE: f64 = 300.0;
 /// So many bytes are as much work as one more segment.
 const BYTES_OF_A_SEGMENT: f64 = 65_536.0;
-/// The rate is an average over this long, so that a burst does not count as a flood.
-const MEMORY: Duration = Duration::from_secs(1);
+/// Beyond this, a process's copies of the files that its segments carry would fill links and disks.
+const AMPLE_BYTES_A_SECOND: f64 = 36e6;
 
 /// What a process puts, in all its logs.
 #[derive(Debug, Default)]
 pub(crate) struct Output {
-    /// How many segments it has lately put in a second, as of the last.
-    rate: Mutex<Option<(f64, Instant)>>,
+    /// Both are averages over a second, so that a burst does not count as a flood.
+    segments: Mutex<Rate<1000>>,
+    carried_bytes: Mutex<Rate<1000>>,
     pub(super) early_turns: EarlyTurns,
+}
+
+/// The length of a segment that carries files, and otherwise 0.
+fn length(segment: &Segment) -> f64 {
+    segment.object.as_ref().map_or(0, Bytes::len) as f64
 }
 
 impl Output {
     pub(super) fn note(&self, segment: &Segment) {
-        let work = 1.0 + segment.object.as_ref().map_or(0, Bytes::len) as f64 / BYTES_OF_A_SEGMENT;
-        let (mut last, now) = (self.rate.lock(), Instant::now());
-        let faded =
-            last.map_or(0.0, |(rate, at)| rate * (-(now - at).div_duration_f64(MEMORY)).exp());
-        *last = Some((faded + work / MEMORY.as_secs_f64(), now));
+        self.segments.lock().add(1.0 + length(segment) / BYTES_OF_A_SEGMENT);
+        self.carried_bytes.lock().add(length(segment));
     }
 
     /// How many times the ample rate it is, and at least 1.
     pub(super) fn excess(&self) -> f64 {
-        self.rate.lock().map_or(1.0, |(rate, _)| (rate / AMPLE_RATE).max(1.0))
+        (self.segments.lock().get() / AMPLE_RATE).max(1.0)
+    }
+
+    /// What a segment can have of the copies that it is worth, given its length.
+    pub(super) fn afford(&self, segment: &Segment, wanted: Hedging) -> Hedging {
+        match wanted {
+            Hedging::Copies(copies @ 3..) if length(segment) > BYTES_OF_A_SEGMENT => {
+                let most = knob("K_AMPLE", AMPLE_BYTES_A_SECOND) / self.carried_bytes.lock().get();
+                Hedging::Copies((most.round() as usize).clamp(2, copies.min(5)))
+            }
+            wanted => wanted,
+        }
     }
 }
 
@@ -75,6 +87,7 @@ impl Stakes {
             () => 1.0,
         };
         match self.load.max(least) / excess {
+            x if x >= knob("K_MANY", 18.0) && length(segment) <= BYTES_OF_A_SEGMENT && self.load >= 18.0 => Hedging::Copies(knob("K_SEG", 5.0) as usize),
             9.0.. => Hedging::Copies(5),
             3.0.. => Hedging::Copies(3),
             1.5.. => Hedging::Copies(2),

@@ -8,6 +8,7 @@ mod copies;
 mod locks;
 mod new_keys;
 mod packer;
+mod rate;
 mod receipts;
 mod tactics;
 mod throttle;
@@ -375,7 +376,7 @@ impl Committer {
         let hedging = self.tactics.claiming(&segment, holds_up_part, writer.0.output.excess());
         self.log.note_claim(&segment);
         self.packer.claiming(requests);
-        let hedging = self.packer.hedging(&segment, hedging);
+        let hedging = writer.0.output.afford(&segment, self.packer.hedging(&segment, hedging));
         let tip = Tip::new(self.machine.tip(), self.tactics.staleness());
         let log = self.log.clone();
         let needed = self.machine.tip().map(|head| log.needed(head)).unwrap_or_default();

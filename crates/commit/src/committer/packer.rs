@@ -10,10 +10,11 @@ use bytes::Bytes;
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{Change, Request, Segment};
 
+use super::rate::{Rate, knob};
 use crate::machine::Number;
 
-/// A log is flooded while its segments have this many packs' worth to carry, on average.
-const FLOOD: f64 = 2.0;
+/// A log is flooded while this many packs' worth come in a second.
+const FLOOD: f64 = 32.0;
 /// Otherwise a segment carries this many packs' worth before any is written.
 const BURST: u64 = 6;
 /// A flooded log's segment carries no more than this part of a pack, so that its copies stay cheap.
@@ -29,9 +30,8 @@ pub(super) struct Packer {
     loose_bytes: u64,
     /// Those that the segment under way carries.
     carried: Vec<(Number, u64)>,
-    /// The bytes that have come since the last claim, and a running mean of that.
-    arrived: u64,
-    load: f64,
+    /// The bytes that come.
+    load: Rate<500>,
     packs_under_way: usize,
 }
 
@@ -43,15 +43,14 @@ impl Packer {
             loose,
             loose_bytes: 0,
             carried,
-            arrived: 0,
-            load: 0.0,
+            load: Rate::default(),
             packs_under_way: 0,
         }
     }
 
     pub fn enter(&mut self, number: Number, request: &Request) {
         let bytes = request.change().map_or(0, Change::enclosed_bytes);
-        self.arrived += bytes;
+        self.load.add(bytes as f64);
         self.loosen(number, bytes);
     }
 
@@ -70,7 +69,6 @@ impl Packer {
     /// A segment with records for these requests is about to be put.
     pub fn claiming(&mut self, requests: &[Number]) {
         self.carried = requests.iter().filter_map(|it| Some((*it, self.remove(*it)?))).collect();
-        self.load = 0.8 * self.load + 0.2 * std::mem::take(&mut self.arrived) as f64;
     }
 
     /// Each copy of a segment that carries more than a burst is a burden on the store.
@@ -93,11 +91,11 @@ impl Packer {
 
     /// The requests of a pack that is due, oldest first. It leaves the oldest to the next segment.
     pub fn next_pack(&mut self, is_claim_due: bool) -> Option<Vec<Number>> {
-        let is_flooded = self.load > FLOOD * self.pack_bytes as f64;
+        let is_flooded = self.load.get() > knob("K_FLOOD", FLOOD) * 512.0 * 1024.0 / self.pack_bytes as f64 * self.pack_bytes as f64;
         let least = match (is_flooded, is_claim_due) {
             (false, _) => self.pack_bytes.saturating_mul(BURST),
             (true, false) => self.pack_bytes,
-            (true, true) => self.pack_bytes.div_ceil(REMNANT),
+            (true, true) => self.pack_bytes.div_ceil(knob("K_REM", REMNANT as f64) as u64),
         };
         if self.loose_bytes < least.max(1) {
             return None;
@@ -117,7 +115,7 @@ impl Packer {
     /// How to send a pack that is about to be put.
     pub fn begin_pack(&mut self) -> Hedging {
         self.packs_under_way += 1;
-        if self.packs_under_way > CROWDED { Hedging::Normal } else { Hedging::Copies(2) }
+        if self.packs_under_way > CROWDED { if knob("K_CROWD", 0.0) > 0.0 { Hedging::Prompt } else { Hedging::Normal } } else { match knob("K_PACK", 2.0) as usize { 0 => Hedging::Normal, 1 => Hedging::Prompt, n => Hedging::Copies(n) } }
     }
 
     pub fn end_pack(&mut self) {

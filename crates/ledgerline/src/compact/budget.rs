@@ -8,7 +8,7 @@ use ledgerline_data::parallelism;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::plan::{self, Group};
-use super::{Settings, sort};
+use super::{Settings, sort, spans};
 use crate::{Definition, Result, invalid};
 
 /// Compactions get one part in so many of the process's memory.
@@ -80,7 +80,9 @@ impl Budget {
 
         let written = stored.saturating_mul(2).min(HELD_TARGETS * settings.target_bytes);
         let sorted = if settings.sort_by.is_empty() { 0 } else { settings.sort_memory.bytes() };
-        let held = written + sorted.min(decoded);
+        let carried = job.iter().flatten().filter(|live| job.len() > 1 && spans::is_carried(live));
+        let fetched = carried.map(|live| live.file.bytes).fold(0, u64::saturating_add);
+        let held = written.saturating_add(fetched) + sorted.min(decoded);
         // It leaves room for a second job, which reads while this one uploads.
         let threads = (self.bytes / 2).saturating_sub(held).min(decoded) / THREAD_BYTES;
         let threads = threads.clamp(LEAST_THREADS, parallelism() as u64);

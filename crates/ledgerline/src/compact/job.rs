@@ -13,7 +13,7 @@ use ledgerline_manifest::attach_ids;
 
 use super::budget::{Grant, Need};
 use super::plan::{self, Group};
-use super::{CompactReport, Settings, sort};
+use super::{CompactReport, Settings, sort, spans};
 use crate::{Error, LiveFile, Operation, Plan, Result, TableView};
 
 /// In the background, a large merge reads with one thread in so many. With all of them it would take
@@ -117,11 +117,12 @@ impl<'a> Job<'a> {
     async fn copy_without(&self, dead: Arc<IdSet>) -> Result<(Vec<DataFile>, IdSet)> {
         let mut files = self.groups.concat();
         files.retain(|live| dead.range_cardinality(live.row_range()) > 0);
-        let plans = self.groups.iter().map(|g| Plan {
-            files: g.clone(),
-            dead: dead.clone(),
-            superseded: None,
-        });
+        let groups = match &self.groups[..] {
+            [group] => vec![group.clone()],
+            groups => spans::fetched(self.view, groups).await?,
+        };
+        let plans =
+            groups.into_iter().map(|files| Plan { files, dead: dead.clone(), superseded: None });
         let writes = Vec::from_iter(plans.map(|plan| self.write(plan)));
         let writes = stream::iter(writes).buffered(self.need.groups).try_concat();
         let (add, ids) = futures::try_join!(writes, self.view.row_ids(&files))?;

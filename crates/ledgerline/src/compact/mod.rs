@@ -11,6 +11,7 @@ mod job;
 mod plan;
 mod revived;
 pub(crate) mod sort;
+mod spans;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -31,7 +32,7 @@ use self::doomed::Doomed;
 use self::job::Job;
 pub use self::plan::RIPE_AGE;
 use self::plan::{Group, Rules};
-use self::survey::{Horizon, Surveyor};
+use self::survey::{Horizon, Surveyor, Work};
 use crate::chore::FIRST_CHORE_ID;
 use crate::{Definition, Result, Table, TableView, Target, Time, Version, invalid};
 
@@ -308,20 +309,21 @@ impl Compactor {
         let rules = Rules { effort, target_bytes: settings.target_bytes, now: objects.now() };
         let reserved = reservations.iter().fold(IdSet::new(), |all, (files, _)| all | files);
         let sorts = !self.options.sort_by.is_empty() && effort != Effort::Background;
-        let mut groups = Vec::new();
+        let mut work = Work::default();
         if sorts {
-            groups = survey::everything(view, rules, horizon, &reserved).await?;
+            work.groups = survey::everything(view, rules, horizon, &reserved).await?;
         }
         if self.is_light {
-            groups = survey::light(view, rules, horizon, &reserved).await?;
-        } else if !sorts || groups.is_empty() && !doomed.is_empty() {
+            work = survey::light(view, rules, horizon, &reserved).await?;
+        } else if !sorts || work.groups.is_empty() && !doomed.is_empty() {
             // Another compactor may have moved doomed rows to a file that is past the horizon.
-            groups = self.surveyor.tidy(view, rules, horizon, &reserved, &doomed.rows).await?;
+            work = self.surveyor.tidy(view, rules, horizon, &reserved, &doomed.rows).await?;
         }
         if self.is_automatic && may_follow_its_source(view).await? {
-            groups.retain(|group| group.iter().any(|live| live.file.adopted().is_none()));
+            work.groups.retain(|group| group.iter().any(|live| live.file.adopted().is_none()));
         }
-        let mut jobs = rules.jobs(groups);
+        let mut jobs = rules.jobs(work.groups);
+        jobs.extend(work.spans);
         jobs.sort_by_cached_key(|_| objects.env().random());
         Ok(jobs)
     }
@@ -354,6 +356,7 @@ async fn work(
         match bytes {
             ..=TINY_JOB_BYTES if is_automatic => TINY_JOBS_AT_ONCE,
             _ if bytes <= SMALL_JOB_BYTES => SMALL_JOBS_AT_ONCE,
+            _ if is_automatic && groups.iter().flatten().all(spans::is_carried) => SMALL_JOBS_AT_ONCE,
             _ => JOBS_AT_ONCE,
         }
     };

@@ -24,7 +24,10 @@ const LEAST_WEIGHT: u64 = 256 << 10;
 /// Keeps a job to about a second of requests, so that a backlog is many jobs.
 const MOST_FILES: usize = 512;
 /// In the background, a group waits until it weighs this much or has a file this old.
-const RIPE_WEIGHT: u64 = 128 * LEAST_WEIGHT;
+const RIPE_WEIGHT: u64 = RIPE_FILES as u64 * LEAST_WEIGHT;
+pub const RIPE_FILES: usize = 128;
+/// A merge of no more than this is soon done.
+pub const LIGHT_BYTES: u64 = 32 << 20;
 /// In the background, a small file waits for others for this long at most.
 pub const RIPE_AGE: Duration = Duration::from_secs(30);
 /// In the background, files merge into so many times the largest of them.
@@ -256,7 +259,7 @@ pub fn mostly_amends(files: &[LiveFile]) -> bool {
 }
 
 /// Cuts files into runs, each closed once it reaches either limit.
-fn fill(files: &[LiveFile], most_files: usize, most_bytes: u64) -> Vec<&[LiveFile]> {
+pub fn fill(files: &[LiveFile], most_files: usize, most_bytes: u64) -> Vec<&[LiveFile]> {
     let (mut bins, mut start, mut size) = (Vec::new(), 0, 0_u64);
     for (index, live) in files.iter().enumerate() {
         size = size.saturating_add(live.file.bytes);

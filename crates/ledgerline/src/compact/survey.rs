@@ -7,7 +7,8 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_format::{Commit, FileId, Filter, IdSet, RowId};
 
 use super::Effort;
-use super::plan::{self, Dropped, Group, Rules};
+use super::plan::{self, Dropped, Group, LIGHT_BYTES, Rules};
+use super::spans::Spans;
 use crate::chore::Chore;
 use crate::{LiveFile, Result, TableView, Time};
 
@@ -17,7 +18,6 @@ const CHEAP_TO_LIST: u64 = 4096;
 /// A *search* misses no file that is due to be erased. There are so many in a [`plan::erasure_age`].
 /// It also finds the worn files of a large table, so a long age does not make it rarer.
 const SEARCHES: u32 = 16;
-const LIGHT_BYTES: u64 = 32 << 20;
 pub const COUNTS_AT_ONCE: usize = 16;
 /// A file's ids are kept if they take no more than one part in so many of its length.
 const IDS_SHARE: u64 = 256;
@@ -68,6 +68,23 @@ impl Horizon {
     }
 }
 
+/// The work that a survey has found.
+#[derive(Debug, Default)]
+pub struct Work {
+    pub groups: Vec<Group>,
+    /// Each is a job by itself.
+    pub spans: Vec<Vec<Group>>,
+}
+
+impl Work {
+    fn merges(rules: Rules, partitions: &[Vec<LiveFile>], reserved: &IdSet) -> Self {
+        let Spans { jobs, taken } = Spans::of(rules, partitions, reserved);
+        let taken = taken | reserved;
+        let groups = partitions.iter().flat_map(|files| rules.merges(files, &taken)).collect();
+        Self { groups, spans: jobs }
+    }
+}
+
 /// A file with dead rows in the range of its ids. They may be rows of other files.
 struct Touched {
     live: LiveFile,
@@ -114,7 +131,7 @@ impl Surveyor {
         horizon: Horizon,
         reserved: &IdSet,
         doomed: &IdSet,
-    ) -> Result<Vec<Group>> {
+    ) -> Result<Work> {
         let (log, all) = (view.log_view(), [0..=RowId::MAX]);
         let (mut files, mut dead) =
             futures::try_join!(log.small_files(rules.enough_bytes()), log.dead_rows(&all))?;
@@ -133,9 +150,9 @@ impl Surveyor {
         files.retain(|live| live.first_row < horizon.row && is_readable(view, live));
 
         let partitions = plan::partitions(view.definition(), files);
-        let mut groups: Vec<_> =
-            partitions.iter().flat_map(|files| rules.merges(files, reserved)).collect();
-        let busy = groups.iter().flatten().map(|live| live.id).collect::<IdSet>() | reserved;
+        let Work { mut groups, spans } = Work::merges(rules, &partitions, reserved);
+        let merged = groups.iter().chain(spans.iter().flatten()).flatten();
+        let busy = merged.map(|live| live.id).collect::<IdSet>() | reserved;
         let is_due = |live: &LiveFile| {
             let is_owed = rules.effort == Effort::Full && horizon.is_outdated(live);
             is_owed || live.id < horizon.file && rules.is_due_to_erase(definition, live)
@@ -163,7 +180,7 @@ impl Surveyor {
             self.searched = Some(now);
         }
         groups.extend(alone.into_iter().filter(|it| !busy.contains(it.id)).map(|it| vec![it]));
-        Ok(groups)
+        Ok(Work { groups, spans })
     }
 
     /// The files that are wanted, given how many of their rows are dead.
@@ -235,12 +252,13 @@ pub async fn light(
     rules: Rules,
     horizon: Horizon,
     reserved: &IdSet,
-) -> Result<Vec<Group>> {
+) -> Result<Work> {
     let mut files = view.log_view().small_files(rules.enough_bytes()).await?;
     files.retain(|live| live.first_row < horizon.row && is_readable(view, live));
     let partitions = plan::partitions(view.definition(), files);
-    let groups = partitions.iter().flat_map(|files| rules.merges(files, reserved));
-    Ok(groups.filter(|group| plan::bytes(group) <= LIGHT_BYTES).collect())
+    let mut work = Work::merges(rules, &partitions, reserved);
+    work.groups.retain(|group| plan::bytes(group) <= LIGHT_BYTES);
+    Ok(work)
 }
 
 /// Every file from before the run, to be sorted with the rest of its partition.
