@@ -135,7 +135,9 @@ fn write_depot(id: u64, tag: Tag, text: &mut Vec<u8>) {
     let length = text.len() + DEPOTS[town].len() + 1;
     text.extend_from_slice(&PADDED_DEPOTS[town]);
     text.truncate(length);
-    text.extend_from_slice(std::array::from_fn::<_, 6, _>(|it| HEX[code[it] as usize]).as_flattened());
+    text.extend_from_slice(
+        std::array::from_fn::<_, 6, _>(|it| HEX[code[it] as usize]).as_flattened(),
+    );
 }
 
 fn depots(ids: &[u64], tag: Tag) -> Result<StringArray> {

@@ -124,7 +124,8 @@ impl Encoder {
             properties = properties.set_compression(self.options.large_compression);
         }
         let leaves = self.leaves.columns().iter().enumerate();
-        for (leaf, column) in leaves.filter(|(_, it)| self.properties.dictionary_enabled(it.path())) {
+        for (leaf, column) in leaves.filter(|(_, it)| self.properties.dictionary_enabled(it.path()))
+        {
             let root = self.leaves.get_column_root_idx(leaf);
             if odd[root] && matches!(column.physical_type(), Type::FLOAT | Type::DOUBLE)
                 || is_mostly_distinct(&Vec::from_iter(parts(root)))

@@ -9,14 +9,15 @@ use ledgerline_bucket::Hedging;
 use ledgerline_format::{Record, Segment};
 use parking_lot::Mutex;
 
-use super::rate::{Rate, knob};
+use super::rate::Rate;
 use super::receipts::EarlyTurns;
 
 /// A process that puts no more segments than this in a second can afford all the copies that pay.
 const AMPLE_RATE: f64 = 300.0;
 /// So many bytes are as much work as one more segment.
 const BYTES_OF_A_SEGMENT: f64 = 65_536.0;
-/// Beyond this, a process's copies of the files that its segments carry would fill links and disks.
+/// With their copies, the files that a process's segments carry should come to no more than this. Past
+/// it they would fill links and disks, and go only twice. journal/bytes-for-time.md has the figures.
 const AMPLE_BYTES_A_SECOND: f64 = 36e6;
 
 /// What a process puts, in all its logs.
@@ -48,8 +49,8 @@ impl Output {
     pub(super) fn afford(&self, segment: &Segment, wanted: Hedging) -> Hedging {
         match wanted {
             Hedging::Copies(copies @ 3..) if length(segment) > BYTES_OF_A_SEGMENT => {
-                let most = knob("K_AMPLE", AMPLE_BYTES_A_SECOND) / self.carried_bytes.lock().get();
-                Hedging::Copies((most.round() as usize).clamp(2, copies.min(5)))
+                let most = AMPLE_BYTES_A_SECOND / self.carried_bytes.lock().get();
+                Hedging::Copies((most.round() as usize).clamp(2, copies))
             }
             wanted => wanted,
         }
@@ -87,7 +88,6 @@ impl Stakes {
             () => 1.0,
         };
         match self.load.max(least) / excess {
-            x if x >= knob("K_MANY", 18.0) && length(segment) <= BYTES_OF_A_SEGMENT && self.load >= 18.0 => Hedging::Copies(knob("K_SEG", 5.0) as usize),
             9.0.. => Hedging::Copies(5),
             3.0.. => Hedging::Copies(3),
             1.5.. => Hedging::Copies(2),

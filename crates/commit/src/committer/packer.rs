@@ -10,15 +10,15 @@ use bytes::Bytes;
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{Change, Request, Segment};
 
-use super::rate::{Rate, knob};
+use super::rate::Rate;
 use crate::machine::Number;
 
 /// A log is flooded while this many packs' worth come in a second.
-const FLOOD: f64 = 32.0;
+const FLOOD: f64 = 46.0;
 /// Otherwise a segment carries this many packs' worth before any is written.
 const BURST: u64 = 6;
 /// A flooded log's segment carries no more than this part of a pack, so that its copies stay cheap.
-const REMNANT: u64 = 4;
+const REMNANT: u64 = 8;
 /// With so many packs on their way the link is the limit, and copies would only share it.
 const CROWDED: usize = 12;
 
@@ -91,11 +91,11 @@ impl Packer {
 
     /// The requests of a pack that is due, oldest first. It leaves the oldest to the next segment.
     pub fn next_pack(&mut self, is_claim_due: bool) -> Option<Vec<Number>> {
-        let is_flooded = self.load.get() > knob("K_FLOOD", FLOOD) * 512.0 * 1024.0 / self.pack_bytes as f64 * self.pack_bytes as f64;
+        let is_flooded = self.load.get() > FLOOD * self.pack_bytes as f64;
         let least = match (is_flooded, is_claim_due) {
             (false, _) => self.pack_bytes.saturating_mul(BURST),
             (true, false) => self.pack_bytes,
-            (true, true) => self.pack_bytes.div_ceil(knob("K_REM", REMNANT as f64) as u64),
+            (true, true) => self.pack_bytes.div_ceil(REMNANT),
         };
         if self.loose_bytes < least.max(1) {
             return None;
@@ -115,7 +115,7 @@ impl Packer {
     /// How to send a pack that is about to be put.
     pub fn begin_pack(&mut self) -> Hedging {
         self.packs_under_way += 1;
-        if self.packs_under_way > CROWDED { if knob("K_CROWD", 0.0) > 0.0 { Hedging::Prompt } else { Hedging::Normal } } else { match knob("K_PACK", 2.0) as usize { 0 => Hedging::Normal, 1 => Hedging::Prompt, n => Hedging::Copies(n) } }
+        if self.packs_under_way > CROWDED { Hedging::Normal } else { Hedging::Copies(2) }
     }
 
     pub fn end_pack(&mut self) {

@@ -14,9 +14,8 @@ impl<const MEMORY_MS: u64> Rate<MEMORY_MS> {
 
     pub fn add(&mut self, amount: f64) {
         let now = Instant::now();
-        let fade = |(rate, at): (f64, Instant)| {
-            rate * (-(now - at).div_duration_f64(Self::MEMORY)).exp()
-        };
+        let fade =
+            |(rate, at): (f64, Instant)| rate * (-(now - at).div_duration_f64(Self::MEMORY)).exp();
         self.0 = Some((self.0.map_or(0.0, fade) + amount / Self::MEMORY.as_secs_f64(), now));
     }
 
@@ -24,8 +23,4 @@ impl<const MEMORY_MS: u64> Rate<MEMORY_MS> {
     pub fn get(self) -> f64 {
         self.0.map_or(0.0, |(rate, _)| rate)
     }
-}
-
-pub(super) fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
 }

@@ -41,8 +41,9 @@ async fn forms(rows: i64, options: fn(WriteOptions) -> WriteOptions) -> Vec<(boo
 }
 
 #[tokio::test]
-async fn only_a_large_write_takes_zstd_and_drops_its_useless_dictionaries() {
-    assert_eq!(forms(10_000, |usual| usual).await, [(false, true); 3]);
+async fn only_a_large_write_takes_zstd_and_any_drops_its_useless_dictionaries() {
+    assert_eq!(forms(1000, |usual| usual).await, [(false, false); 3]);
+    assert_eq!(forms(30_000, |usual| usual).await, [(false, false), (false, true), (false, false)]);
     assert_eq!(forms(400_000, |usual| usual).await, [(true, false), (true, true), (true, false)]);
     let chosen = |usual| WriteOptions { large_compression: Compression::SNAPPY, ..usual };
     assert_eq!(forms(400_000, chosen).await, [(false, false), (false, true), (false, false)]);

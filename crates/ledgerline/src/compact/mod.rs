@@ -356,7 +356,9 @@ async fn work(
         match bytes {
             ..=TINY_JOB_BYTES if is_automatic => TINY_JOBS_AT_ONCE,
             _ if bytes <= SMALL_JOB_BYTES => SMALL_JOBS_AT_ONCE,
-            _ if is_automatic && groups.iter().flatten().all(spans::is_carried) => SMALL_JOBS_AT_ONCE,
+            _ if groups.len() > 1 && groups.iter().flatten().all(spans::is_carried) => {
+                SMALL_JOBS_AT_ONCE
+            }
             _ => JOBS_AT_ONCE,
         }
     };

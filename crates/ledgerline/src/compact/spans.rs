@@ -81,7 +81,8 @@ pub async fn fetched(view: &TableView, groups: &[Group]) -> Result<Vec<Group>> {
         live.file.place().map(|it| (it.pack, it.pack.is_none().then_some(it.position), it.offset))
     });
     let read = async |files: Vec<&LiveFile>| {
-        let found = objects.read_shared(table, files.iter().map(|live| &live.file).collect()).await?;
+        let found =
+            objects.read_shared(table, files.iter().map(|live| &live.file).collect()).await?;
         let contents = files.iter().zip(found).map(|(live, (_, content))| (live.id, content));
         Result::Ok(Vec::from_iter(contents))
     };

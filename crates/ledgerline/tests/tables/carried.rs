@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use ledgerline::{Error, LiveFile, Options, VacuumOptions};
+use ledgerline::{CompactOptions, Error, LiveFile, Options, VacuumOptions};
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Verb};
 use ledgerline_format::{Change, DataFile, Place, Segment};
@@ -186,6 +186,44 @@ async fn a_plan_fetches_few_rows_a_scan_each_object_once_and_a_lookup_only_its_f
     world.bucket.take_counts();
     assert_eq!(one.collect().await.unwrap()[0].num_rows(), 899);
     assert!(world.bucket.take_counts().bytes_read < bytes / 100);
+}
+
+/// Appends a file for each id, in turn to each of eight partitions, and 64 to a segment.
+async fn stream_to_partitions(table: &Table, ids: std::ops::Range<i64>) {
+    for first in ids.step_by(64) {
+        let appends = (first..first + 64).map(|id| table.append(rows(&[(id, id % 8)])));
+        try_join_all(appends).await.unwrap();
+    }
+}
+
+async fn partitioned(world: &World) -> Table {
+    let options = TableOptions { partition_by: vec!["kg".into()], ..TableOptions::default() };
+    world.lake().create_table("t", &schema(), &options).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn merging_a_stream_fetches_each_object_once_for_all_its_partitions() {
+    let world = World::new(1);
+    let table = partitioned(&world).await;
+    stream_to_partitions(&table, 0..2048).await;
+    let objects = shared_objects(&table).await;
+    let asked = trace(&world, table.compact(CompactOptions::background())).await;
+    let gets = asked.iter().filter(|(verb, key)| *verb == Verb::Get && objects.contains(key));
+    // An object may lie in both spans.
+    assert!(gets.count() <= objects.len() + 2, "of {} objects: {asked:?}", objects.len());
+    assert_eq!(files(&table).await.len(), 2 * 8);
+    assert_eq!(latest(&table).await, Vec::from_iter((0..2048).map(|id| (id, id % 8))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn carried_files_wait_for_their_span_to_fill_or_to_ripen() {
+    let world = World::new(1);
+    let table = partitioned(&world).await;
+    stream_to_partitions(&table, 0..512).await;
+    assert_eq!(table.compact(CompactOptions::background()).await.unwrap().commits, 0);
+    sleep(ledgerline::RIPE_AGE * 2).await;
+    table.compact(CompactOptions::background()).await.unwrap();
+    assert_eq!(files(&table).await.len(), 8);
 }
 
 #[tokio::test(start_paused = true)]

@@ -109,6 +109,21 @@ fn a_relay_soon_sends_copies_again_after_one_stall_of_the_store() {
     });
 }
 
+/// With five copies of each segment it would put five times their bytes, up to the rate for packs.
+#[test]
+fn a_relay_that_carries_many_files_puts_little_over_twice_their_bytes() {
+    crate::meets_its_limit_on(1..4, async |seed| {
+        let (rate, mix) = ([500.0, 700.0, 1000.0][seed as usize % 3], Mix { tables: 1, ..APPENDS });
+        let mix = Mix { bytes: 40_000, ..mix };
+        let load = Load::start(World::new(Profile::S3, seed), &["a"], mix).await;
+        load.offer(rate, SECOND * 3).await;
+        load.world.take_counts();
+        load.offer(rate, SECOND * 2).await;
+        let rows = rate as u64 * 2 * mix.bytes as u64;
+        at_most(rows * 5 / 2, load.world.take_counts().bytes_written, "bytes were put")
+    });
+}
+
 #[derive(Default)]
 struct Reads {
     answered: AtomicU64,
