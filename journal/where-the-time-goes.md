@@ -221,3 +221,9 @@ Three remedies were tried on the last row's load, with 500 writers and 300 table
 
 Its ordinary load is 2,000 commits a second, and its one thread saves 1,867, 1,896 and 1,994 in three runs on a quiet machine. Those fell short of the rate before the surge by 3.8%, 0 and 0, so it does not collapse. But 14,000 to 18,000 commits were left unsaved.
 `e26faa0a` saved 1,568 to 1,647, and fell short by 13 to 19%. At 1,900 a second, the backlog of ten seconds at twice the load goes within ten more only if that load is under 1,270.
+
+## The fourth table
+
+**The question.** `fleet` has not been run since a hot table's queue was indexed and bounded, and long reports were sent in sections.
+At full size, on machines that were measured first and whose host does not starve them, what gives way first, and do appends still wait for other tables' transactions?
+After each big change: what is the highest share that holds for five minutes, with and without sick machines, and what does the loss of a third of the machines cost? One machine of 32 cores offers only a tenth of that load.
