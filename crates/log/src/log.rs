@@ -10,11 +10,10 @@ use ledgerline_format::{
     Checkpoint, Checkpoints, Definition, Error, LogId, Manifest, Pin, Result, Root, Stretch, Tail,
 };
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::bases::Bases;
-use crate::guard::Known;
+use crate::guard::{Known, WideLooks};
 use crate::held::Claims;
 use crate::hint::Hints;
 use crate::open::Crowding;
@@ -50,8 +49,7 @@ pub struct Log {
     pub(crate) objects: Objects,
     /// Shared by all the lake's logs.
     pub(crate) observed: Observed,
-    /// Shared too. A log that has a permit looks past its end in one round. Nobody waits for one.
-    pub(crate) wide_looks: Arc<Semaphore>,
+    pub(crate) wide_looks: Arc<WideLooks>,
     /// The newest confirmed head, and when it was last known to be the newest.
     known: Mutex<Option<(Arc<Head>, Instant)>>,
     /// The last abridged head, less its commits.
@@ -84,7 +82,7 @@ impl Log {
         id: LogId,
         objects: Objects,
         observed: Observed,
-        wide_looks: Arc<Semaphore>,
+        wide_looks: Arc<WideLooks>,
     ) -> Arc<Self> {
         Arc::new_cyclic(|me| Self {
             me: me.clone(),

@@ -7,9 +7,8 @@ use ledgerline_bucket::Objects;
 use ledgerline_format::{LogId, TableId};
 use ledgerline_manifest::{Manifests, Shape};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::Semaphore;
 
-use crate::guard::WIDE_LOOKS;
+use crate::guard::WideLooks;
 use crate::open::Open;
 use crate::read::{Head, Observed, Searches};
 use crate::{Log, Remote};
@@ -29,7 +28,7 @@ pub(crate) struct Shared {
     labels: Mutex<BTreeMap<String, TableId>>,
     pub remote: OnceLock<Arc<dyn Remote>>,
     pub searches: Searches,
-    wide_looks: Arc<Semaphore>,
+    wide_looks: Arc<WideLooks>,
     open: Mutex<Open>,
 }
 
@@ -48,7 +47,7 @@ impl Logs {
             labels: Mutex::default(),
             remote: OnceLock::new(),
             searches: Searches::default(),
-            wide_looks: Arc::new(Semaphore::new(WIDE_LOOKS)),
+            wide_looks: Arc::new(WideLooks::new()),
             open: Mutex::new(Open::new()),
         }))
     }

@@ -10,9 +10,8 @@ use tokio::time::Instant;
 use crate::read::NEAR;
 use crate::{Head, Log};
 
-/// How many logs may look past their ends with all their gets at once.
-pub(crate) const WIDE_LOOKS: usize = 6;
-/// The gets at a time of any other, and all those of a log whose last committer left no receipt.
+/// The gets at a time of a log that has no turn for a wide look, and all those of one whose last
+/// committer left no receipt.
 const NARROW_LOOK: u64 = 4;
 /// By then a segment has its receipt, unless its committer has died.
 const OVERDUE: Duration = Duration::from_secs(6);
@@ -72,9 +71,10 @@ impl Log {
     async fn last_beyond(&self, end: Position, count: u64) -> Result<Option<Bookmark>> {
         let places = Vec::from_iter((0..count).map(|far| end.saturating_add(2 + far)));
         // A snapshot of many such tables would otherwise open thousands of connections.
-        let permit = self.wide_looks.try_acquire();
+        let permit = self.wide_looks.turn();
         let mut latest = None;
-        for round in places.chunks(if permit.is_ok() { usize::MAX } else { NARROW_LOOK as usize }) {
+        for round in places.chunks(if permit.is_some() { usize::MAX } else { NARROW_LOOK as usize })
+        {
             let found =
                 try_join_all(round.iter().map(|at| self.segment(*at, Hedging::Normal))).await?;
             let named = round.iter().zip(found).filter_map(|(&position, segment)| {

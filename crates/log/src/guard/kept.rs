@@ -19,6 +19,8 @@ use crate::{Head, Log};
 const WIDE_APART: Duration = Duration::from_secs(4);
 /// Not even a folder's last segment is looked for more often than this.
 const SOONEST: Duration = Duration::from_millis(400);
+/// A look for the last segment that began so lately stands in for one at its receipt.
+const JUST_SOUGHT: Duration = Duration::from_millis(100);
 const MOST: usize = 512;
 const AT_ONCE: usize = 48;
 /// A look that nobody waits for must not crowd out commits.
@@ -33,11 +35,22 @@ pub(super) struct Kept {
     wide: (Instant, Position),
     /// One that was missing.
     lost: Option<Position>,
+    /// When the last look began that a claim waits for.
+    sought: Option<Instant>,
 }
 
 impl Kept {
     pub fn new(through: Position, at: Instant) -> Self {
-        Self { at, wide: (at, through), lost: None }
+        Self { at, wide: (at, through), lost: None, sought: None }
+    }
+
+    pub fn has_lost(&self) -> bool {
+        self.lost.is_some()
+    }
+
+    /// Whether a rollback would be met by a look that is under way, or has just found nothing lost.
+    pub fn is_just_sought(&self) -> bool {
+        !self.has_lost() && self.sought.is_some_and(|at| at.elapsed() < JUST_SOUGHT)
     }
 }
 
@@ -71,6 +84,19 @@ impl Log {
         self.recheck_if_rested(needed, Reach::Wide).await
     }
 
+    /// Whether a claim on top of the cached head would have to look first.
+    pub fn must_recheck(&self) -> bool {
+        self.cached().is_some_and(|head| self.due_first(self.needed(&head), Reach::Wide).is_some())
+    }
+
+    /// That look, for a claim that is about to be asked for.
+    pub fn recheck_ahead(self: &Arc<Self>) -> Option<BoxFuture<'static, Result<()>>> {
+        let needed = self.needed(&*self.cached()?);
+        let (reach, log) = (self.due_first(needed, Reach::Wide)?, self.clone());
+        self.note_sought();
+        Some(Box::pin(async move { log.recheck(needed, reach, Hedging::Prompt).await }))
+    }
+
     /// The look that is due in a busy log, for a winner to run meanwhile. A loss stops a later claim.
     pub fn recheck_after_win(self: &Arc<Self>, needed: Needed) -> Option<BoxFuture<'static, ()>> {
         let reach = self.due(Reach::Wide)?;
@@ -101,11 +127,21 @@ impl Log {
     }
 
     async fn recheck_if_rested(&self, needed: Needed, most: Reach) -> Result<()> {
-        let has_lost = self.guard.lock().kept.is_some_and(|it| it.lost.is_some());
-        let has_rested = self.objects.now().since(needed.time) >= self.rechecks_apart();
-        match self.due(most).filter(|_| has_rested).or(has_lost.then_some(Reach::Wide)) {
-            Some(reach) => Box::pin(self.recheck(needed, reach, Hedging::Prompt)).await,
-            None => Ok(()),
+        let Some(reach) = self.due_first(needed, most) else { return Ok(()) };
+        self.note_sought();
+        Box::pin(self.recheck(needed, reach, Hedging::Prompt)).await
+    }
+
+    /// The look that must come before a claim.
+    fn due_first(&self, needed: Needed, most: Reach) -> Option<Reach> {
+        let has_lost = self.guard.lock().kept.is_some_and(|it| it.has_lost());
+        let has_rested = |_: &Reach| self.objects.now().since(needed.time) >= self.rechecks_apart();
+        self.due(most).filter(has_rested).or(has_lost.then_some(Reach::Wide))
+    }
+
+    fn note_sought(&self) {
+        if let Some(kept) = &mut self.guard.lock().kept {
+            kept.sought = Some(Instant::now());
         }
     }
 
@@ -123,12 +159,14 @@ impl Log {
 
     async fn recheck(&self, needed: Needed, reach: Reach, hedging: Hedging) -> Result<()> {
         let (began, Some(kept)) = (Instant::now(), self.guard.lock().kept) else { return Ok(()) };
-        // A process that wakes thousands of logs at once asks only for the last segment of each.
-        let permit = (reach == Reach::Wide).then(|| self.wide_looks.try_acquire().ok()).flatten();
-        let (last, is_wide) = (needed.last, permit.is_some() || kept.lost.is_some());
         // A steady committer's checkpoints come faster than its looks, and would hide a loss.
         let is_steady = needed.is_own;
         let after = if is_steady { needed.after.min(kept.wide.1) } else { needed.after };
+        let (last, earlier) = (needed.last, needed.last.position.saturating_sub(after + 1));
+        // A process that writes thousands of logs asks only for the last segment of most.
+        let turn = || self.wide_looks.turn_to_recheck(earlier.min(MOST as u64));
+        let turn = (reach == Reach::Wide).then(turn).flatten();
+        let is_wide = turn.is_some() || kept.lost.is_some();
         let first = if is_wide { after + 1 } else { last.position.max(1) };
         let (places, floors) = ((first..=last.position).rev().take(MOST), self.known_floors());
         let places = Vec::from_iter(places.chain(kept.lost).filter(|at| !floors.cover(*at)));

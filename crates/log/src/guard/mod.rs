@@ -14,6 +14,7 @@
 mod beyond;
 mod bookmark;
 mod kept;
+mod wide;
 
 use std::time::Duration;
 
@@ -24,10 +25,10 @@ use ledgerline_format::{
 };
 use tokio::time::Instant;
 
-pub(crate) use self::beyond::WIDE_LOOKS;
 pub use self::beyond::long_away;
 use self::kept::Kept;
 pub use self::kept::Needed;
+pub(crate) use self::wide::WideLooks;
 use crate::{Head, Log};
 
 /// What to do about a lost segment.
@@ -122,8 +123,9 @@ impl Log {
         let may_go_on = !{ over }.any(|it| it == checked.at) && checked.run > 0;
         let current = async { if may_go_on { self.receipt_for(checked).await } else { Ok(None) } };
         let later = try_join_all(trail.later_runs().map(|from| self.receipt(from)));
-        // Until the bookmark is as far, only this shows that the log has not been rolled back.
-        let seen = known.receipt.filter(|it| it.through() > known.bookmark);
+        // Until the bookmark is as far, only this or a recheck shows that the log has not been rolled back.
+        let is_rechecked = known.kept.is_some_and(|it| it.is_just_sought());
+        let seen = known.receipt.filter(|it| it.through() > known.bookmark && !is_rechecked);
         let still_there = async {
             match seen {
                 Some(it) if self.receipt(it.from()).await? != seen => {
@@ -178,7 +180,8 @@ impl Log {
     /// claims since then have checked the log up to this very segment.
     pub fn checked_since(&self, last: Bookmark) -> Option<Duration> {
         let known = self.guard.lock();
-        known.looked.filter(|_| known.checked == last).map(|began| began.elapsed())
+        let is_whole = known.checked == last && !known.kept.is_some_and(|it| it.has_lost());
+        known.looked.filter(|_| is_whole).map(|began| began.elapsed())
     }
 
     /// This process has won a position, and found no sign that another segment was there before.
