@@ -56,6 +56,8 @@ enum Career {
     New,
     /// It has opened a table through a relay, and not written.
     Opened,
+    /// The same, and that relay need not be told if it does.
+    Uncounted,
     Writes,
 }
 
@@ -164,18 +166,21 @@ impl Relays {
         }
     }
 
-    /// The process is opening a table through its relay. If it may go on to write, it proves that
-    /// right meanwhile.
-    pub(super) fn note_opening(self: &Arc<Self>, log: LogId, relay: &Member) {
+    /// The process is opening a table through its relay. Says whether it may go on to write.
+    pub(super) fn note_opening(&self) -> Option<Intent> {
         let mut known = self.known.lock();
         let intent = match known.career {
             Career::New => Intent::Perhaps,
-            Career::Opened => return,
+            Career::Opened | Career::Uncounted => return None,
             Career::Writes => Intent::Write,
         };
         known.career = known.career.max(Career::Opened);
-        drop(known);
-        self.prove_soon(relay, log, intent);
+        Some(intent)
+    }
+
+    pub(super) fn note_uncounted(&self) {
+        let mut known = self.known.lock();
+        known.career = known.career.max(Career::Uncounted);
     }
 
     /// The relay to send this log's requests to, unless that is this process or there is none.

@@ -48,7 +48,7 @@ use serde::{Deserialize, Serialize};
 use self::known::Relays;
 pub use self::news::News;
 use self::reads::{Found, Inquiry, Read, Rulings};
-use self::rights::{Challenge, Nonce, Proof};
+use self::rights::{Challenge, Nonce, Opened, Proof};
 pub use self::room::{Place, Room};
 pub use self::roster::{Member, roster};
 pub use self::route::{Router, Via};
@@ -188,6 +188,7 @@ enum Reply {
     Ready,
     Answer(Answer),
     Found(Found),
+    Opened(Opened),
     Rulings(Rulings),
     /// The caller may write that log for so long.
     Proven(Duration),

@@ -222,7 +222,12 @@ impl Relay {
     async fn answer_anyone(&self, caller: CallerKey, call: Call) -> Result<Bytes> {
         Ok(codec::encode(&match call {
             Call::Close(log, time) => Box::pin(self.close(log, time)).await,
-            Call::Read(read) => return self.reads.answer(read).await,
+            Call::Read(mut read) => {
+                return match read.proof.take() {
+                    Some(proof) => Box::pin(self.open_to_write(caller, read, *proof)).await,
+                    None => self.reads.answer(read).await,
+                };
+            }
             Call::Prove(proof) => Box::pin(self.grant(caller, proof)).await?,
             Call::Debut(nonces) => self.note_debut(&nonces),
             _ => not_for_all(),

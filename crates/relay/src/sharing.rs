@@ -50,6 +50,11 @@ impl<K: Ord + Clone + Send + 'static, T: Clone + Send + Sync + 'static> Sharing<
         Self { lanes: Arc::default(), at_once }
     }
 
+    /// Whether any work for this key is under way or waiting.
+    pub fn is_at_work(&self, key: &K) -> bool {
+        self.lanes.lock().contains_key(key)
+    }
+
     /// The result of `work`, or of the same work of an earlier caller. Also says whether it was `work`'s.
     pub fn run(
         &self,

@@ -278,11 +278,15 @@ impl Reader {
             };
             let voucher =
                 self.relays.sign(&relay, query.subject(), door).await.ok_or(Miss::Unfit)?;
-            if let Query::Description(table) = *query {
-                self.relays.note_opening(table.into(), &relay);
-            }
+            let proof = match *query {
+                Query::Description(table) => {
+                    self.relays.proof_for_opening(&relay, table.into(), &voucher).await
+                }
+                _ => None,
+            };
             let (sent, nonces) = (Instant::now(), self.relays.nonces());
-            let call = Call::Read(Read { query: query.clone(), nonces, voucher, turn: *turn });
+            let call =
+                Call::Read(Read { query: query.clone(), nonces, voucher, turn: *turn, proof });
             let delivery = Delivery::default();
             let reply = tokio::select! {
                 biased;
@@ -293,7 +297,7 @@ impl Reader {
             if reply.is_some() {
                 self.state.lock().reaches = Some(true);
             }
-            match reply {
+            match reply.map(|it| self.relays.take_grant(&relay, query.subject(), it)) {
                 Some(Reply::Found(Found::Crowd(span))) if *turn == Turn::First => {
                     let (sent_on, now) = (&mut self.state.lock().sent_on, Instant::now());
                     sent_on.retain(|_, until| now < *until);

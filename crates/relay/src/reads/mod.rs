@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::client::Reader;
 pub(crate) use self::server::Reads;
 pub(crate) use self::verdicts::{Inquiry, Rulings};
-use crate::rights::{Nonce, Voucher};
+use crate::rights::{Nonce, Proof, Voucher};
 
 /// The most bytes of an object that one call may ask for.
 const LARGEST_RANGE: u64 = 1 << 20;
@@ -43,6 +43,9 @@ pub(crate) struct Read {
     nonces: Vec<Nonce>,
     voucher: Voucher,
     turn: Turn,
+    /// That of the caller's right to write the table that it is opening.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof: Option<Box<Proof>>,
 }
 
 /// Which relay a caller takes this one for.

@@ -84,7 +84,7 @@ pub(super) async fn fetch_rest(
     let fetch = async |(section, content): &mut (Section, Content)| {
         let voucher = relays.sign(relay, table.into(), door).await.ok_or(())?;
         let (query, nonces) = (Query::Section { table, section: *section }, relays.nonces());
-        let call = Call::Read(Read { query, nonces, voucher, turn: Turn::Only });
+        let call = Call::Read(Read { query, nonces, voucher, turn: Turn::Only, proof: None });
         let reply = relays.call(relay, &call, &Delivery::default()).await;
         let Some(Reply::Found(Found::Section(fetched))) = reply else { return Err(()) };
         *content = fetched;

@@ -94,7 +94,15 @@ impl Claims {
         self.held.lock().until.get(&claim).map_or(Duration::ZERO, |until| *until - Instant::now())
     }
 
-    fn hold(&self, claim: Claim, until: Instant) {
+    /// Whether a right is lacking or about to run out, and no proof of it is under way.
+    pub(super) fn is_due(&self, relay: &Member, log: LogId) -> bool {
+        let claim = (relay.id(), log);
+        self.left(claim) < RENEWED_WITH && !self.proofs.is_at_work(&claim)
+    }
+
+    /// The relay counts from a little earlier. If that matters, it only asks for another proof.
+    pub(super) fn hold(&self, relay: &Member, log: LogId, left: Duration) {
+        let (claim, until) = ((relay.id(), log), Instant::now() + left.min(super::LIFETIME));
         let held = &mut *self.held.lock();
         if held.until.len() > held.kept * 2 {
             held.until.retain(|_, until| Instant::now() < *until);
@@ -180,7 +188,7 @@ impl Relays {
 
     /// Proves a right in the background, unless it is held for a while yet. The commit will meet any failure.
     pub(crate) fn prove_soon(self: &Arc<Self>, relay: &Member, log: LogId, intent: Intent) {
-        if self.claims.left((relay.id(), log)) < RENEWED_WITH {
+        if self.claims.is_due(relay, log) {
             drop(self.prove(relay, log, intent).now_or_never());
         }
     }
@@ -256,9 +264,8 @@ impl Relays {
     ) -> Option<Reply> {
         let call = Call::Prove(Proof { log, evidence, intent, nonces: self.nonces() });
         let reply = self.call(relay, &call, &Delivery::default()).await?;
-        // The relay counts from a little earlier. If that matters, it only asks for another proof.
         if let Reply::Proven(left) = reply {
-            self.claims.hold((relay.id(), log), Instant::now() + left.min(super::LIFETIME));
+            self.claims.hold(relay, log, left);
         }
         Some(reply)
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::{OptionFuture, join};
 use ledgerline_bucket::Hedging;
-use ledgerline_format::{Error, LogId, Result};
+use ledgerline_format::{LogId, Result};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -17,9 +17,7 @@ use super::{CallerKey, Evidence, Intent, LIFETIME, Nonce, Proof, RENEWED_WITH};
 use crate::sharing::Until;
 use crate::{Relay, Reply};
 
-/// A log that has been written since has no look for lost segments due before its next claim.
-const RESTED: Duration = Duration::from_secs(2);
-/// A grant waits no longer for that look.
+/// A grant waits no longer for the look for lost segments.
 const RECHECKED_WITHIN: Duration = Duration::from_secs(1);
 
 /// Until when each caller may write each log.
@@ -68,7 +66,7 @@ impl Relay {
     pub(crate) fn grant_from_memory(&self, caller: CallerKey, proof: &Proof) -> Option<Reply> {
         let Evidence::Voucher(voucher) = &proof.evidence else { return None };
         self.rights.check_nonces(&proof.nonces).ok()?;
-        (self.relays.is_owner(proof.log) && self.is_in_use(proof.log)).then_some(())?;
+        (self.relays.is_owner(proof.log) && self.is_ready_for(proof.log)).then_some(())?;
         let left = self.rights.vouchers.left(Right::to_write(proof.log, voucher));
         (left >= RENEWED_WITH).then(|| {
             self.will_write(proof);
@@ -76,48 +74,67 @@ impl Relay {
         })
     }
 
-    /// Whether a log is open, and has been written so lately that a commit needs no look first.
-    fn is_in_use(&self, log: LogId) -> bool {
+    /// Whether a log is open, and a commit to it needs no look first.
+    fn is_ready_for(&self, log: LogId) -> bool {
         let logs = self.writer().logs();
-        let head = logs.has_read(log).then(|| logs.log(log).cached()).flatten();
-        head.is_some_and(|head| logs.objects().now().since(head.state.time) < RESTED)
+        logs.has_read(log) && !logs.log(log).must_recheck()
     }
 
     /// Judges a proof, and meanwhile makes ready for the commit that is to follow.
     pub(crate) async fn grant(&self, caller: CallerKey, proof: Proof) -> Result<Reply> {
+        let will_write = self.rights.check_nonces(&proof.nonces).is_ok() && self.will_write(&proof);
+        let log = proof.log;
+        let ready = OptionFuture::from(will_write.then_some(async {
+            // Its commit will meet any failure.
+            if self.make_ready_for(log).await == Ok(true) {
+                self.reads.open_soon(log);
+            }
+        }));
+        join(self.judge(caller, proof, will_write), ready).await.0
+    }
+
+    /// The grant or the refusal. A permit is put only for one who `will_write`.
+    pub(super) async fn judge(
+        &self,
+        caller: CallerKey,
+        proof: Proof,
+        will_write: bool,
+    ) -> Result<Reply> {
         let (rights, log) = (&self.rights, proof.log);
-        let has_nonce = rights.check_nonces(&proof.nonces);
-        let will_write = has_nonce.is_ok() && self.will_write(&proof);
         // A new process has waited for the roster too, so its first commit is the slowest of all.
         let hedging =
             if proof.intent == Intent::Perhaps { Hedging::Copies(2) } else { Hedging::Prompt };
-        let judge = async {
-            Ok::<_, Error>(match (proof.evidence, has_nonce) {
-                (Evidence::Voucher(_), Err(refusal)) => Err(*refusal),
-                (Evidence::Voucher(voucher), Ok(())) => {
-                    let right = Right::to_write(log, &voucher);
-                    let refusal = match rights.vouchers.left(right) {
-                        left if left >= RENEWED_WITH => None,
-                        _ if will_write => rights.vouchers.check(right, &voucher, hedging).await?,
-                        _ => Some(Reply::Ready),
-                    };
-                    refusal.map_or(Ok(Instant::now() + rights.vouchers.left(right)), Err)
-                }
-                (Evidence::None, _) => Err(Reply::Challenge(rights.permits.challenge(caller))),
-                (Evidence::Permit(shown), _) => rights.permits.check(caller, log, shown).await?,
-            })
+        let until = match (proof.evidence, rights.check_nonces(&proof.nonces)) {
+            (Evidence::Voucher(_), Err(refusal)) => Err(*refusal),
+            (Evidence::Voucher(voucher), Ok(())) => {
+                let right = Right::to_write(log, &voucher);
+                let refusal = match rights.vouchers.left(right) {
+                    left if left >= RENEWED_WITH => None,
+                    _ if will_write => {
+                        Box::pin(rights.vouchers.check(right, &voucher, hedging)).await?
+                    }
+                    _ => Some(Reply::Ready),
+                };
+                refusal.map_or(Ok(Instant::now() + rights.vouchers.left(right)), Err)
+            }
+            (Evidence::None, _) => Err(Reply::Challenge(rights.permits.challenge(caller))),
+            (Evidence::Permit(shown), _) => {
+                Box::pin(rights.permits.check(caller, log, shown)).await?
+            }
         };
-        let ready = OptionFuture::from(will_write.then(|| self.make_ready_for(log)));
-        let until = join(judge, ready).await.0?;
         Ok(until.map_or_else(|refusal| refusal, |until| rights.grants.grant(caller, log, until)))
     }
 
-    /// Counts the caller for the forecast, and says whether its put is worth sending. Credentials that
-    /// write are shared with those who do, so their permit is seldom put in vain.
+    /// Counts the caller for the forecast, and says whether its put is worth sending.
     fn will_write(&self, proof: &Proof) -> bool {
         proof.intent == Intent::Write
             || self.rights.forecast.note_newcomer()
-            || matches!(&proof.evidence, Evidence::Voucher(it) if self.rights.vouchers.has_written(it))
+            || self.has_written(proof)
+    }
+
+    /// Credentials that write are shared with those who do, so their permit is seldom put in vain.
+    pub(super) fn has_written(&self, proof: &Proof) -> bool {
+        matches!(&proof.evidence, Evidence::Voucher(it) if self.rights.vouchers.has_written(it))
     }
 
     /// A newcomer has begun to write.
@@ -128,26 +145,24 @@ impl Relay {
         Reply::Ready
     }
 
-    /// Opens the log or looks for its lost segments, or else proves this relay's own right to the one that has it, as a coordinator
-    /// must for each part. Nothing is done for an id that may have been made up.
-    async fn make_ready_for(&self, log: LogId) {
+    /// Looks for the log's lost segments, or else proves this relay's own right to the one that has it, as
+    /// a coordinator must for each part. Nothing is done for an id that may have been made up.
+    /// Says whether the log is this relay's.
+    pub(super) async fn make_ready_for(&self, log: LogId) -> Result<bool> {
         let lake = self.writer().logs().lake().cached();
         if matches!(log, LogId::Table(it) if !lake.is_some_and(|lake| lake.state.catalog.knows(it)))
         {
-            return;
+            return Ok(false);
         }
-        match self.relays.owner(log).await {
-            Some(owner) => self.relays.prove_soon(&owner, log, Intent::Write),
-            None if self.is_in_use(log) => {}
-            None => {
-                self.reads.open_soon(log);
-                // Its commit would wait for this, and will meet any failure.
-                let (log, recheck) = (self.writer().logs().log(log), &self.rights.rechecks);
-                let Some(needed) = log.cached().map(|head| log.needed(&head)) else { return };
-                let (id, look) = (log.id(), async move { log.recheck_for_claim(needed).await });
-                let _ = timeout(RECHECKED_WITHIN, recheck.run(id, Until::ItEnds, look)).await;
-            }
+        if let Some(owner) = self.relays.owner(log).await {
+            self.relays.prove_soon(&owner, log, Intent::Write);
+            return Ok(false);
         }
+        if let Some(look) = self.writer().logs().log(log).recheck_ahead() {
+            let look = self.rights.rechecks.run(log, Until::ItEnds, look);
+            timeout(RECHECKED_WITHIN, look).await.ok().transpose()?;
+        }
+        Ok(true)
     }
 
     /// Forgets what has run out, and deletes the permits that have served. A full sweep takes the rest.

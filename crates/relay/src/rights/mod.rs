@@ -10,6 +10,7 @@ mod forecast;
 mod grants;
 mod lapses;
 mod nonces;
+mod opening;
 mod permits;
 mod vouchers;
 
@@ -25,6 +26,7 @@ use self::forecast::Forecast;
 use self::grants::Grants;
 pub(crate) use self::nonces::Nonce;
 use self::nonces::Nonces;
+pub(crate) use self::opening::Opened;
 pub(crate) use self::permits::Challenge;
 use self::permits::Permits;
 pub(crate) use self::vouchers::{Door, Voucher};

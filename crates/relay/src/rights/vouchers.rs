@@ -67,6 +67,11 @@ impl Voucher {
         (voucher.request.len() <= LONGEST_REQUEST).then_some(voucher)
     }
 
+    /// Whether one call has room for both.
+    pub(super) fn fits_beside(&self, other: &Self) -> bool {
+        self.request.len() + other.request.len() <= LONGEST_REQUEST
+    }
+
     /// It covers the relay and the tag, so the voucher serves no other of either.
     fn errand(&self, relay: &Member, log: LogId) -> Errand {
         let name = digest("voucher", relay, &[&self.tag, &self.salt]);

@@ -9,6 +9,7 @@ mod crowded;
 mod crowds;
 mod describing;
 mod failover;
+mod first_commits;
 mod first_versions;
 mod full_links;
 mod full_stores;
