@@ -1,26 +1,19 @@
-//! The limit on a server's connections, and hanging up on callers that have stopped.
-//!
-//! A full server closes its quietest connection to take a new one. If it refused new ones, anyone
-//! could shut out all others by holding connections open.
+//! A server's connections, and hanging up on callers that have stopped.
 
-use std::collections::HashMap;
 use std::future::{Ready, poll_fn, ready};
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use axum_server::accept::Accept;
-use futures::task::AtomicWaker;
-use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, Sleep, sleep, timeout};
+use tokio::time::{Sleep, sleep, timeout};
 
 use crate::descriptors::raise_limit;
+use crate::seats::{Seat, Seats};
 
 const MOST: u64 = 65_536;
 /// So many descriptors are left for the bucket and for files, or half of them if that is fewer.
@@ -29,38 +22,18 @@ const RESERVED: u64 = 4096;
 pub const FIRST_WORD: Duration = Duration::from_secs(30);
 /// A caller that takes no byte of what it is sent for this long is hung up on.
 pub const LONGEST_STALL: Duration = Duration::from_secs(20);
-/// A connection that has just been answered outlasts those that are opened in this time and say nothing.
-const HEAD_START: Duration = Duration::from_secs(10);
 
 /// All of one server's.
 #[derive(Clone, Debug)]
-pub struct Connections(Arc<Shared>);
-
-#[derive(Debug)]
-struct Shared {
-    most: usize,
-    began: Instant,
-    admitted: AtomicU64,
-    open: Mutex<HashMap<u64, Arc<Standing>>>,
-}
-
-#[derive(Debug, Default)]
-struct Standing {
-    /// The lowest goes first. It is a time, in microseconds since the server began.
-    rank: AtomicU64,
-    is_evicted: AtomicBool,
-    task: AtomicWaker,
-}
+pub struct Connections(Arc<Seats>);
 
 /// A caller's socket, which counts against its server's limit. One task must do all its I/O.
 #[derive(Debug)]
 pub struct Connection {
     socket: TcpStream,
-    number: u64,
-    standing: Arc<Standing>,
+    seat: Seat,
     /// Runs while a write finds no room.
     stall: Option<Pin<Box<Sleep>>>,
-    server: Arc<Shared>,
 }
 
 impl Connections {
@@ -70,25 +43,12 @@ impl Connections {
     }
 
     fn at_most(most: usize) -> Self {
-        let (admitted, open) = Default::default();
-        Self(Arc::new(Shared { most, began: Instant::now(), admitted, open }))
+        Self(Seats::new(most))
     }
 
     pub fn admit(&self, socket: TcpStream) -> io::Result<Connection> {
         socket.set_nodelay(true)?;
-        let (server, number) = (self.0.clone(), self.0.admitted.fetch_add(1, SeqCst));
-        let new = Connection { socket, number, standing: Arc::default(), stall: None, server };
-        new.rank_ahead_by(Duration::ZERO);
-        let mut open = self.0.open.lock();
-        if open.len() >= self.0.most
-            && let Some((_, lowest)) = open.iter().map(|(at, it)| (it.rank.load(SeqCst), *at)).min()
-            && let Some(evicted) = open.remove(&lowest)
-        {
-            evicted.is_evicted.store(true, SeqCst);
-            evicted.task.wake();
-        }
-        open.insert(number, new.standing.clone());
-        Ok(new)
+        Ok(Connection { socket, seat: self.0.take(), stall: None })
     }
 }
 
@@ -115,21 +75,10 @@ impl Connection {
     }
 
     fn check_not_evicted(&self, context: &Context<'_>) -> io::Result<()> {
-        self.standing.task.register(context.waker());
-        match self.standing.is_evicted.load(SeqCst) {
+        match self.seat.is_lost(context.waker()) {
             true => Err(io::ErrorKind::ConnectionAborted.into()),
             false => Ok(()),
         }
-    }
-
-    fn rank_ahead_by(&self, lead: Duration) {
-        self.standing.rank.store((self.server.began.elapsed() + lead).as_micros() as u64, SeqCst);
-    }
-}
-
-impl Drop for Connection {
-    fn drop(&mut self) {
-        self.server.open.lock().remove(&self.number);
     }
 }
 
@@ -140,7 +89,9 @@ impl AsyncRead for Connection {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         self.check_not_evicted(context)?;
-        Pin::new(&mut self.socket).poll_read(context, buffer)
+        let read = ready!(Pin::new(&mut self.socket).poll_read(context, buffer));
+        self.seat.note_heard();
+        Poll::Ready(read)
     }
 }
 
@@ -165,7 +116,7 @@ impl AsyncWrite for Connection {
             return stall.as_mut().poll(context).map(|()| Err(io::ErrorKind::TimedOut.into()));
         }
         self.stall = None;
-        self.rank_ahead_by(HEAD_START);
+        self.seat.note_answered();
         written
     }
 

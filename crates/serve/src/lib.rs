@@ -7,6 +7,7 @@ mod huge_pages;
 mod listen;
 mod monitor;
 mod protocol;
+mod seats;
 mod threads;
 mod token;
 
