@@ -20,7 +20,7 @@ No function has over 6%, and the largest is the allocator's first touch of a blo
 
 ## What changed
 
-- **No dictionary for a column whose values mostly differ.** Only large writes had looked. A sample of 64 rows is enough to tell, and the benchmark's file went from 23.3 KB to 20.2, which every later hop gains too.
+- **No dictionary for a column whose values mostly differ.** Only large writes had looked. A sample of 64 rows is enough to tell, and the benchmark's file went from 23.4 KB to 20.2, which every later hop gains too.
 - A write that is one small batch is split and encoded where it is. It used to start two tasks, and wait for each.
 - A batch with one partition makes one key, and not one for each row.
 - The benchmark makes the same rows with fewer calls.

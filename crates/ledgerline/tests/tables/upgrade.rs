@@ -426,6 +426,8 @@ async fn an_upgraded_lake_takes_no_more_requests_than_it_did() {
         latest(&new(&world).table("a").await.unwrap()).await;
         counts.push(world.take_counts());
     }
+    let requests = counts.iter().map(|it| [it.gets, it.creates, it.puts, it.deletes, it.lists]);
+    let counts = Vec::from_iter(requests);
     let (born, upgraded) = counts.split_at(counts.len() / 2);
     assert_eq!(born, upgraded);
 }
