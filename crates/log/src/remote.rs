@@ -11,6 +11,7 @@ use ledgerline_format::{Checkpoint, Commit, LogId, Mark, Result, State, TableId,
 use ledgerline_manifest::PieceSource;
 use tokio::time::timeout;
 
+use crate::read::NEAR;
 use crate::{Description, Head, Limit, Log, Logs, Lookup, Need, Report, Target};
 
 /// A process that has read a whole head from the bucket this lately is following that log.
@@ -159,7 +160,9 @@ impl Log {
         &self,
         asked: BoxFuture<'_, Result<Option<T>>>,
     ) -> Result<Option<T>> {
-        if self.staleness() >= FOLLOWING {
+        // To catch up with a busy lake takes its root, or hundreds of segments.
+        let is_far_behind = self.id == LogId::Lake && self.positions_behind() > NEAR;
+        if self.staleness() >= FOLLOWING || is_far_behind {
             return asked.await;
         }
         Ok(timeout(FOLLOWER_PATIENCE, asked).await.ok().and_then(Result::ok).flatten())

@@ -65,6 +65,7 @@ struct Places {
 }
 
 impl Places {
+    #[inline(always)]
     fn get(&self, row: usize) -> Option<Place> {
         let pack = match self.objects.get(row) {
             IN_SEGMENT => None,
@@ -144,6 +145,8 @@ impl Block {
         self.deferred = Some(DeferredBounds::new(self.ids().len(), move |row| columns.get(row)));
     }
 
+    /// Inlined, so that a plan builds each of its thousands of files where that will stay.
+    #[inline(always)]
     pub fn file(&self, row: usize) -> Option<LiveFile> {
         let stored_ids = match self.stores_ids.get(row) {
             0 => None,
@@ -182,6 +185,7 @@ impl Block {
         Some(LiveFile { id: self.ids.get(row)?, first_row: self.first_rows.get(row)?, file })
     }
 
+    #[inline(always)]
     fn location(&self, row: usize) -> Option<Location> {
         let name = self.names.get(row)?;
         let stamp = || Some(Time(self.stamps.get(row)?.cast_signed()));

@@ -3,12 +3,14 @@
 //! When thousands of writers connect at once, or its machine is short of CPU, even a ping waits in
 //! line. No timeout tells that from a freeze. But one put costs the relay the same for any crowd. So
 //! while it is behind it writes a *beacon* each second, and whoever is about to give it up reads that.
+//! A lake with many relays has more callers than one prefix can answer, so there it writes copies too.
 
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures::future::join_all;
 use ledgerline_bucket::Hedging;
-use ledgerline_format::{LogId, Time, codec, layout};
+use ledgerline_format::{LogId, Result, Time, codec, layout};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -22,6 +24,7 @@ pub(super) const BUCKET_TIMEOUT: Duration = Duration::from_secs(2);
 /// A crowd has a beacon's key throttled just when its relay is busiest. So one that cannot be read
 /// counts as none only after this long without a word from it or from its relay.
 const UNREADABLE_FOR: Duration = Duration::from_secs(6);
+const MOST_COPIES: usize = 8;
 
 /// When it was written, by the relay's clock. A wrong clock costs only time.
 #[derive(Debug, Serialize, Deserialize)]
@@ -29,9 +32,11 @@ struct Beacon(Time);
 
 codec::kinds!(b'b' => Beacon);
 
-/// Named as a permit, and so swept away with those.
-fn key(relay: &Member) -> String {
-    layout::permit(LogId::Lake, &relay.public_key)
+/// Named as a permit, and so swept away with those. Each copy has a prefix of its own.
+fn key(relay: &Member, copy: u8) -> String {
+    let mut name = relay.public_key;
+    name[0] ^= copy << 4;
+    layout::permit(LogId::Lake, &name)
 }
 
 impl Relay {
@@ -44,24 +49,48 @@ impl Relay {
         let objects = self.writer().objects();
         loop {
             self.membership.is_behind.notified().await;
-            let (key, beacon) = (key(&self.me), codec::encode(&Beacon(objects.now())));
-            let put = timeout(EVERY, objects.put(&key, beacon, Hedging::Prompt));
-            let _ = futures::join!(put, sleep(EVERY));
+            let beacon = codec::encode(&Beacon(objects.now()));
+            let keys = Vec::from_iter((0..self.relays.beacons()).map(|copy| key(&self.me, copy)));
+            let puts = keys.iter().map(|key| objects.put(key, beacon.clone(), Hedging::Prompt));
+            let _ = futures::join!(timeout(EVERY, join_all(puts)), sleep(EVERY));
         }
     }
 }
 
 impl Relays {
+    /// How many copies of a beacon there are, the first included.
+    fn beacons(&self) -> u8 {
+        (self.listed().len() / 2).clamp(1, MOST_COPIES) as u8
+    }
+
+    /// Whether a copy has just been written. The first has the last word, as a relay may write no other.
+    async fn read_beacon(&self, relay: &Member) -> Result<bool> {
+        let asked = self.objects.now();
+        let is_new = async |copy, hedging| {
+            let beacon = self.objects.read_advice::<Beacon>(&key(relay, copy), hedging).await?;
+            Result::<_>::Ok(beacon.is_some_and(|Beacon(time)| {
+                asked.since(time).max(time.since(self.objects.now())) < BELIEVED_FOR
+            }))
+        };
+        let copy = match self.beacons() {
+            copies @ 2.. if !self.is_one() => self.objects.env().random() % u64::from(copies),
+            _ => 0,
+        };
+        if copy > 0
+            && timeout(BUCKET_TIMEOUT / 2, is_new(copy as u8, Hedging::Normal)).await
+                == Ok(Ok(true))
+        {
+            return Ok(true);
+        }
+        is_new(0, Hedging::Prompt).await
+    }
+
     /// Whether a relay has just said that it is behind. None if the bucket does not tell.
     pub(super) async fn is_behind(&self, relay: &Member) -> Option<bool> {
-        let (key, asked) = (key(relay), self.objects.now());
         let (contact, began) = (self.contact(relay), Instant::now());
-        let read = self.objects.read_advice::<Beacon>(&key, Hedging::Prompt);
-        if let Ok(Ok(beacon)) = timeout(BUCKET_TIMEOUT, read).await {
+        if let Ok(Ok(is_behind)) = timeout(BUCKET_TIMEOUT, self.read_beacon(relay)).await {
             contact.note_beacon_read();
-            return Some(beacon.is_some_and(|Beacon(time)| {
-                asked.since(time).max(time.since(self.objects.now())) < BELIEVED_FOR
-            }));
+            return Some(is_behind);
         }
         // One shard of the store must not keep writers with a dead relay.
         let is_overdue = contact.note_beacon_unread(began) >= UNREADABLE_FOR;

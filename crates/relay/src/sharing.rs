@@ -12,11 +12,13 @@ use ledgerline_bucket::Cause;
 use ledgerline_format::{Error, Result};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 /// With many keys at work, each one's pieces are further apart, so that their rate follows the clock.
 const GAP_FOR_EACH_KEY: Duration = Duration::from_micros(1500);
 const WIDEST_GAP: Duration = Duration::from_millis(40);
+/// A crowd waits for no wider gap than this.
+const CROWDS_GAP: Duration = Duration::from_millis(10);
 
 type Work<T> = BoxFuture<'static, Result<T>>;
 
@@ -25,12 +27,16 @@ type Work<T> = BoxFuture<'static, Result<T>>;
 pub(super) struct Sharing<K, T> {
     lanes: Arc<Mutex<BTreeMap<K, Lane<T>>>>,
     at_once: usize,
+    /// So many callers of one piece are a crowd.
+    crowd: Option<u32>,
 }
 
 #[derive(Debug)]
 struct Lane<T> {
     /// The work that a new caller may join.
     open: Option<Shared<oneshot::Receiver<Result<T>>>>,
+    /// Has a permit for each caller of that.
+    callers: Arc<Semaphore>,
     began: Option<Instant>,
     turns: Arc<Semaphore>,
     tasks: usize,
@@ -47,7 +53,12 @@ pub(super) enum Until {
 impl<K: Ord + Clone + Send + 'static, T: Clone + Send + Sync + 'static> Sharing<K, T> {
     /// Runs no more than so many pieces of work at once for each key.
     pub fn new(at_once: usize) -> Self {
-        Self { lanes: Arc::default(), at_once }
+        Self { lanes: Arc::default(), at_once, crowd: None }
+    }
+
+    /// A piece that so many wait for begins early, since it costs each of them little.
+    pub fn hurried_by(self, callers: u32) -> Self {
+        Self { crowd: Some(callers), ..self }
     }
 
     /// Whether any work for this key is under way or waiting.
@@ -72,6 +83,7 @@ impl<K: Ord + Clone + Send + 'static, T: Clone + Send + Sync + 'static> Sharing<
             let mut lanes = self.lanes.lock();
             let lane = lanes.entry(key.clone()).or_insert_with(|| Lane {
                 open: None,
+                callers: Arc::new(Semaphore::new(0)),
                 began: None,
                 turns: Arc::new(Semaphore::new(self.at_once)),
                 tasks: 0,
@@ -80,11 +92,15 @@ impl<K: Ord + Clone + Send + 'static, T: Clone + Send + Sync + 'static> Sharing<
                 let (tell, result) = oneshot::channel();
                 lane.tasks += 1;
                 let piece = Piece { lanes: self.lanes.clone(), key, is_open: true };
-                let work = piece.run(lane.turns.clone(), lane.began, until, work);
+                lane.callers.forget_permits(usize::MAX);
+                let crowd = self.crowd.map(|count| (lane.callers.clone(), count));
+                let work = piece.run(lane.turns.clone(), lane.began, until, crowd, work);
                 task = Some(work.map(|ended| drop(tell.send(ended))).boxed());
                 result.shared()
             };
-            lane.open.get_or_insert_with(start).clone()
+            let result = lane.open.get_or_insert_with(start).clone();
+            lane.callers.add_permits(1);
+            result
         };
         // Outside the lock, since a runtime that is stopping drops the task at once.
         let is_own = task.map(|task| tokio::spawn(Cause::current().scope(task))).is_some();
@@ -107,13 +123,19 @@ impl<K: Ord, T> Piece<K, T> {
         turns: Arc<Semaphore>,
         last: Option<Instant>,
         until: Until,
+        crowd: Option<(Arc<Semaphore>, u32)>,
         work: Work<T>,
     ) -> Result<T> {
         let _turn = turns.acquire().await;
         if let Until::ItBegins(gap) = until {
             let gap = gap.max(WIDEST_GAP.min(GAP_FOR_EACH_KEY * self.lanes.lock().len() as u32));
             if let Some(last) = last.filter(|last| last.elapsed() < gap) {
-                sleep_until(last + gap).await;
+                if let Some((callers, count)) = crowd {
+                    sleep_until(last + gap.min(CROWDS_GAP)).await;
+                    let _ = timeout_at(last + gap, callers.acquire_many(count)).await;
+                } else {
+                    sleep_until(last + gap).await;
+                }
             }
             if let Some(lane) = self.lanes.lock().get_mut(&self.key) {
                 (lane.open, lane.began, self.is_open) = (None, Some(Instant::now()), false);
@@ -138,7 +160,7 @@ impl<K: Ord, T> Drop for Piece<K, T> {
 
 #[cfg(test)]
 mod tests {
-    use futures::future::{ok, pending};
+    use futures::future::{join_all, ok, pending};
     use tokio::runtime::Builder;
 
     use super::*;
@@ -154,6 +176,27 @@ mod tests {
             assert!(matches!(ended, (Err(Error::Unavailable(_)), Err(Error::Unavailable(_)))));
             assert_eq!(sharing.run((), until, ok(2)).await.unwrap(), (2, true));
             assert!(sharing.lanes.lock().is_empty());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_crowd_has_its_work_begin_early() {
+        let (sharing, gap) = (Sharing::<(), Instant>::new(2).hurried_by(3), CROWDS_GAP * 3);
+        let run = || {
+            sharing.run((), Until::ItBegins(gap), async move {
+                let began = Instant::now();
+                sleep_until(began + gap * 2).await;
+                Ok(began)
+            })
+        };
+        for (count, wait) in [(2, gap), (3, CROWDS_GAP)] {
+            let later = async {
+                sleep_until(Instant::now() + CROWDS_GAP / 2).await;
+                join_all((0..count).map(|_| run())).await
+            };
+            let (first, later) = tokio::join!(biased; run(), later);
+            let began = first.unwrap().0 + wait;
+            assert!(later.into_iter().all(|it| it.unwrap().0 == began), "{count}");
         }
     }
 

@@ -11,6 +11,7 @@ use futures::future::OptionFuture;
 use ledgerline_format::{
     Action, Definition, Error, NamedPin, Operation, Position, Result, State, TableId, Time,
 };
+use tokio::time::timeout;
 
 use super::short_cut;
 use super::snapshot::purged;
@@ -108,8 +109,15 @@ impl Logs {
 
     /// The pin that had this name a while ago, which is good only as a guess.
     pub async fn last_pin_named(&self, name: &str) -> Result<Option<NamedPin>> {
-        match self.lake().cached().filter(|_| !self.has_remote()) {
-            Some(lake) => Ok(lake.state.catalog.pins.get(name).cloned()),
+        let pin_in = |lake: &State| lake.catalog.pins.get(name).cloned();
+        // Everyone reads the same few pins, and so would ask one prefix for more than a store allows.
+        if let Some(remote) = self.remote().filter(|_| self.has_remote()) {
+            let lookup = Lookup { at_least: Some(0), ..Lookup::of(name) };
+            let told = timeout(self.objects().usual_read() * 2, remote.excerpt(&lookup)).await;
+            return Ok(told.ok().and_then(|it| pin_in(&it.ok()??)));
+        }
+        match self.lake().cached() {
+            Some(lake) => Ok(pin_in(&lake.state)),
             None => self.label(name).await,
         }
     }

@@ -1,17 +1,19 @@
 //! The caller's end of a read. Whatever a relay cannot do, the caller does in the bucket.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
-use ledgerline_bucket::{Access, Hedging, Objects};
+use futures::StreamExt;
+use futures::future::{BoxFuture, ready};
+use futures::stream::FuturesUnordered;
+use ledgerline_bucket::{Access, Objects};
 use ledgerline_commit::Delivery;
 use ledgerline_format::{
-    self as format, Checkpoint, Commit, Error, FileName, Hint, LogId, Mark, Result, TableId, codec,
-    layout,
+    self as format, Checkpoint, Commit, Error, FileName, LogId, Mark, Result, TableId,
 };
 use ledgerline_log::{Description, Limit, Lookup, PieceSource, Remote, Report, Target};
 use parking_lot::Mutex;
@@ -19,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::enclose::Encloser;
 use super::feeds::LONGEST_HOLD;
+use super::lake_size::LakeSize;
 use super::sections::{self, Held};
 use super::{Found, LARGEST_RANGE, MOST_FRAMES, Query, Read, Turn};
 use crate::admission::Priority;
@@ -39,8 +42,8 @@ const SEARCH_EVERY: Duration = Duration::from_secs(15);
 const LONGEST_SENT_ON: Duration = Duration::from_mins(5);
 const BEHIND_PAUSE: Duration = Duration::from_secs(2);
 const BUSY_PAUSE: Duration = Duration::from_millis(100);
-/// A lake whose root is longer than this has some 5,000 names and recent verdicts, or more.
-const LARGE_ROOT_BYTES: u64 = 128 << 10;
+/// So many relays are given their last chance, before a large lake is opened.
+const INSIST_ON: usize = 3;
 
 /// Reads through relays.
 #[derive(Debug)]
@@ -51,12 +54,15 @@ pub(crate) struct Reader {
     state: Mutex<State>,
     encloser: OnceLock<Encloser>,
     held: Held,
+    size: LakeSize,
 }
 
 #[derive(Debug, Default)]
 struct State {
     /// When it last looked for a relay.
     searched: Option<Instant>,
+    /// When it last gave the relays more time, in vain.
+    insisted: Option<Instant>,
     /// Whether any relay answers this process, once that is known.
     reaches: Option<bool>,
     /// Stands for a log, whose relay is the one that this process asks for names and files.
@@ -90,8 +96,8 @@ fn overloaded(until: Instant) -> Error {
 impl Reader {
     pub fn new(objects: Objects, relays: Arc<Relays>) -> Arc<Self> {
         let (state, encloser) = Default::default();
-        let held = Held::new();
-        Arc::new_cyclic(|me| Self { me: me.clone(), objects, relays, state, encloser, held })
+        let (held, size) = (Held::new(), LakeSize::new(objects.clone()));
+        Arc::new_cyclic(|me| Self { me: me.clone(), objects, relays, state, encloser, held, size })
     }
 
     /// One for a relay, which its peers know to be within reach.
@@ -140,12 +146,16 @@ impl Reader {
         if never_waits && self.explained(Miss::Unfit, log, &query, turn).await != Miss::Unfit {
             return Ok(None);
         }
-        let mut miss = match self.ask_as(log, &query, &mut turn).await {
+        let is_of_lake = query.subject() == LogId::Lake;
+        let mut asked = self.ask_as(log, &query, &mut turn).await;
+        if asked.is_err() && is_of_lake && !never_waits && Box::pin(self.insists()).await {
+            asked = self.ask_as(log, &query, &mut turn).await;
+        }
+        let mut miss = match asked {
             Ok(found) => return Ok(Some(found)),
             Err(miss) => self.explained(miss, log, &query, turn).await,
         };
         // Any relay has the names at hand, but another would have to open a table whose own is full.
-        let is_of_lake = query.subject() == LogId::Lake;
         if miss == Miss::Slow || is_of_lake && miss != Miss::Unfit {
             let mut next = if turn == Turn::Other { Turn::Only } else { Turn::Other };
             if self.relays.other_than_owner(log.into(), log.into()).await.is_some() {
@@ -159,8 +169,9 @@ impl Reader {
             _ if never_waits => {}
             // It would cost the store many times as much.
             Miss::Full(until) => return Err(overloaded(until)),
-            Miss::Slow if is_of_lake => self.spare_large_lake().await?,
-            Miss::Slow | Miss::Unfit => {}
+            // A table's verdicts may take hundreds of the lake log's segments, or its root.
+            Miss::Slow => self.spare_large_lake().await?,
+            Miss::Unfit => {}
         }
         while self.relays.serve_readers() == Some(false) && !self.relays.may_fall_back(log.into()) {
             self.objects.pause(BUSY_PAUSE).await;
@@ -179,22 +190,36 @@ impl Reader {
         contact.full_until(Priority::Read).or(queued).map_or(miss, Miss::Full)
     }
 
-    /// Fails if the lake log's root is long. Callers who all left slow relays for it would fill the
-    /// store's links and their own processors, and so keep those relays slow.
+    /// Fails if the lake is large.
     async fn spare_large_lake(&self) -> Result<()> {
-        let get =
-            async |key: String, range| self.objects.get(&key, Some(range), Hedging::Normal).await;
-        let hint = get(layout::hint(LogId::Lake), 0..Hint::BYTES as u64).await?;
-        let Some(hint) = hint.and_then(|it| codec::decode::<Hint>(&it.bytes).ok()) else {
-            return Ok(());
-        };
-        let root = layout::file(LogId::Lake, layout::Area::Checkpoints, hint.checkpoint.root);
-        match get(root, LARGE_ROOT_BYTES..LARGE_ROOT_BYTES + 1).await? {
-            Some(past) if !past.bytes.is_empty() => Err(Error::Unavailable(
-                "the relays are too slow to look up names; try again".to_owned(),
-            )),
-            _ => Ok(()),
+        let why = "the relays are too slow to answer; try again";
+        if self.size.is_large().await? { Err(Error::Unavailable(why.to_owned())) } else { Ok(()) }
+    }
+
+    /// Whether a process that was about to open a large lake, for want of a relay, finds one after all.
+    /// A crowd's start makes the roster and the relays late, and so passes for a lake that has none.
+    async fn insists(&self) -> bool {
+        let has_lately = self.state.lock().insisted.is_some_and(|at| at.elapsed() < SEARCH_EVERY);
+        let has_none = self.is_present().is_some() && self.relays.listed().is_empty();
+        let is_futile = has_lately || has_none || !self.relays.claims.may_sign(Access::Read);
+        if is_futile || self.is_present() == Some(true) || self.size.is_large().await != Ok(true) {
+            return false;
         }
+        self.relays.owner(LogId::Lake).await;
+        let mut relays = self.relays.listed();
+        relays.sort_by_key(|relay| Reverse(relay.score(self.home().into())));
+        relays.truncate(INSIST_ON);
+        let ping =
+            async |relay| (self.relays.ask_health(relay).await == Some(true)).then_some(relay);
+        let (began, pings) = (Instant::now(), FuturesUnordered::from_iter(relays.iter().map(ping)));
+        let Some(relay) = pings.filter_map(ready).next().await else {
+            self.state.lock().insisted = Some(Instant::now());
+            return false;
+        };
+        relays.iter().for_each(|it| self.relays.contact(it).note_ping_time(began.elapsed()));
+        self.relays.set_suspect(relay, false);
+        self.state.lock().reaches = Some(true);
+        true
     }
 
     fn first_turn(&self, table: TableId) -> Turn {

@@ -1,11 +1,11 @@
-//! What a relay tells its readers of heads: a table's newest, one of its past, and the lake's.
+//! What a relay tells its readers of heads: a table's newest, and one of its past.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use ledgerline_format::{Bookmark, Checkpoint, Error, Result, State, TableId, TxnId, codec};
-use ledgerline_log::{Head, Limit, Lookup, Report, Target};
+use ledgerline_format::{Bookmark, Checkpoint, Error, Result, TableId, TxnId, codec};
+use ledgerline_log::{Head, Limit, Report, Target};
 use parking_lot::Mutex;
 
 use super::cache::{Kept, Key};
@@ -89,12 +89,6 @@ impl Reads {
             return Ok(codec::encode(&Reply::Found(Found::Past(self.left_out.fit(table, report)))));
         }
         (!reply.is_empty()).then_some(reply).ok_or_else(too_long)
-    }
-
-    /// What the lake log says of some names.
-    pub(super) async fn excerpt(&self, lookup: &Lookup) -> Result<State> {
-        let caller = if lookup.is_for_writer { Caller::Writer } else { Caller::Reader };
-        Ok(self.lake_from(lookup.at_least, caller).await?.state.excerpt(&lookup.names))
     }
 }
 

@@ -12,6 +12,8 @@ use crate::sharing::{Sharing, Until};
 
 /// Looks at one log overlap, so that a caller seldom waits for an earlier one to end.
 pub(super) const LOOKS_AT_ONCE: usize = 8;
+/// A look that so many calls wait for begins early.
+const CROWD: u32 = 6;
 /// A log that may have gained more positions than this is caught up with once, as if it were opened.
 const FAR_BEHIND: u64 = 16;
 const OPENS_AT_ONCE: usize = 128;
@@ -51,7 +53,7 @@ pub(super) struct Looks {
 impl Looks {
     pub fn new() -> Self {
         Self {
-            looks: Sharing::new(LOOKS_AT_ONCE),
+            looks: Sharing::new(LOOKS_AT_ONCE).hurried_by(CROWD),
             opens: Sharing::new(1),
             opening: Arc::new(Semaphore::new(OPENS_AT_ONCE)),
             readers_opening: Semaphore::new(READERS_OPENS_AT_ONCE),

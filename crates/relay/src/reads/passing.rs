@@ -86,7 +86,8 @@ impl Passing {
         Self { reader, calls: Sharing::new(LOOKS_AT_ONCE), reports, windows, counts }
     }
 
-    async fn ask(&self, table: TableId, query: Query) -> Option<Found> {
+    /// What the relay of this table answers, if that is soon.
+    pub async fn ask(&self, table: TableId, query: Query) -> Option<Found> {
         let patience = PATIENCE + query.hold().unwrap_or_default();
         timeout(patience, self.reader.ask_owner(table, query)).await.ok()?
     }

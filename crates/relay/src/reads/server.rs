@@ -17,6 +17,7 @@ use super::enclose::Encloser;
 use super::feeds::Feeds;
 use super::heads::Reports;
 use super::looks::{Caller, Looks};
+use super::names::Names;
 use super::passing::Passing;
 use super::sections::LeftOut;
 use super::verdicts::Inquiries;
@@ -42,6 +43,7 @@ pub(crate) struct Reads {
     pub(super) left_out: LeftOut,
     pub(super) crowds: Crowds,
     pub(super) passing: Passing,
+    pub(super) names: Names,
     pub(super) feeds: Feeds,
     pub(super) relays: Arc<Relays>,
     pub(super) inquiries: Inquiries,
@@ -62,6 +64,7 @@ impl Reads {
             feeds: Feeds::new(Encloser::new(logs.objects().clone())),
             passing: Passing::new(Reader::of_relay(logs.objects().clone(), relays.clone())),
             crowds: Crowds::new(),
+            names: Names::new(),
             logs,
             looks: Looks::new(),
             cache: Cache::new(),
@@ -127,7 +130,7 @@ impl Reads {
             Some(table) if turn == Turn::Other && !self.relays.is_owner(table.into()) => {
                 Box::pin(self.pass_on(query))
             }
-            _ => self.find(query),
+            _ => self.find(query, turn),
         };
         let refusal = tokio::select! {
             biased;
@@ -180,12 +183,12 @@ impl Reads {
             {
                 Err(Error::Unavailable("too many logs are being opened".to_owned()))
             }
-            None => self.find(query).await,
+            None => self.find(query, Turn::Other).await,
         }
     }
 
     /// Each kind of query is boxed by itself, or the commonest would take the memory of the largest.
-    fn find<'a>(self: &'a Arc<Self>, query: Query) -> BoxFuture<'a, Result<Prepared>> {
+    fn find<'a>(self: &'a Arc<Self>, query: Query, turn: Turn) -> BoxFuture<'a, Result<Prepared>> {
         fn own<'a, T: 'a>(
             work: impl Future<Output = Result<T>> + Send + 'a,
             found: fn(T) -> Found,
@@ -206,7 +209,7 @@ impl Reads {
                 Box::pin(self.past(table, limit, later).map_ok(Prepared::Shared))
             }
             Query::Excerpt(lookup) => {
-                own(async move { self.excerpt(&lookup).await.map(Box::new) }, Found::Excerpt)
+                own(async move { self.excerpt(&lookup, turn).await.map(Box::new) }, Found::Excerpt)
             }
             Query::Commits { table, after, hold } | Query::Resolves { table, after, hold } => {
                 let only_resolves = matches!(query, Query::Resolves { .. });

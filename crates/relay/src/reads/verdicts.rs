@@ -80,13 +80,16 @@ impl Reads {
         at_least: Option<Position>,
         caller: Caller,
     ) -> Result<Arc<Head>> {
-        let lake = self.logs.lake();
-        let is_enough = |it: &Arc<Head>| at_least.is_some_and(|at| it.state.position >= at);
-        let head = match lake.cached().filter(is_enough) {
+        let head = match self.lake_at(at_least) {
             Some(head) => head,
-            None => self.looks.fresh(&lake, caller).await?,
+            None => self.looks.fresh(&self.logs.lake(), caller).await?,
         };
         head.state.check_writable().map(|()| head)
+    }
+
+    /// The head of the lake log that is in hand, if it has reached a position.
+    pub(super) fn lake_at(&self, at_least: Option<Position>) -> Option<Arc<Head>> {
+        self.logs.lake().cached().filter(|it| at_least.is_some_and(|at| it.state.position >= at))
     }
 
     /// Finds out how far the lake log has got. Once polled, it goes on by itself.
@@ -135,7 +138,7 @@ impl Reads {
     }
 
     /// What it is told, or else what it finds by itself, which it begins if the telling is slow.
-    async fn told_or<T>(
+    pub(super) async fn told_or<T>(
         &self,
         told: impl Future<Output = Option<T>>,
         own: impl Future<Output = Result<T>>,

@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use ledgerline_bucket::Cause;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::{Error, Filter, LogId, TableId};
 use ledgerline_kit::{Process, World, edit};
 use ledgerline_log::{Lookup, Target};
 use ledgerline_relay::{Member, Via};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::thin::{quiet_lake, version};
@@ -262,9 +264,102 @@ async fn a_caller_whose_relay_is_slow_asks_another_and_opens_no_large_lake() {
     for found in join_all(crowd.iter().map(look_up)).await {
         assert!(matches!(found, Err(Error::Unavailable(_))), "{found:?}");
     }
+    let stall = |_, key: &str| key.contains("/log/").then_some(Fault::Stall(SECOND * 20));
+    RELAYS.iter().for_each(|it| world.wires.bucket(it).script(stall));
+    let read = crowd[1].writer.view_named("t", Target::Latest).await;
+    assert!(matches!(read, Err(Error::Unavailable(_))), "{:?}", read.map(|it| it.mark));
+
     RELAYS.iter().for_each(|it| world.wires.kill(it));
     let lake = crowd[0].logs.look_up(Lookup::of("t")).await.unwrap();
     assert!(lake.state.catalog.table("t").is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_a_new_process_whose_roster_or_first_pings_are_late() {
+    let world = large_lake().await;
+    let look_up = async |me: &Process| {
+        me.logs.label::<TableId>("t").await.unwrap();
+        assert!(me.logs.look_up(Lookup::of("t")).await.unwrap().state.catalog.table("t").is_ok());
+        me.logs.lake().cached().is_none()
+    };
+    let me = world.newcomer();
+    me.bucket.script(|_, key| key.ends_with("/relays").then_some(Fault::Stall(SECOND * 2)));
+    assert!(look_up(&me).await, "it took a late roster for none");
+    world.wires.delay(SECOND * 2 / 5);
+    assert!(look_up(&world.newcomer()).await, "it took late pings for a firewall");
+
+    RELAYS.iter().for_each(|it| world.wires.freeze(it));
+    let (me, began) = (world.newcomer(), Instant::now());
+    assert!(!look_up(&me).await && began.elapsed() < SECOND * 3, "{:?}", began.elapsed());
+}
+
+#[test]
+fn only_the_lake_logs_relay_reads_it_for_lookups_and_they_are_fresh() {
+    meets_its_limit_on(1..5, async |seed| {
+        let hot = Hot::new(seed, 100).await;
+        let (crowd, owner) = (hot.crowd(30), hot.world.newcomer());
+        join_all(crowd.iter().map(version)).await;
+        let gets = Arc::new(AtomicU64::new(0));
+        for relay in &by_rank(LogId::Lake)[1..] {
+            let gets = gets.clone();
+            hot.world.wires.bucket(relay).script(move |_, key| {
+                let is_of_lake = Cause::current() == Cause::Readers && key.starts_with("lake/");
+                gets.fetch_add(is_of_lake.into(), Relaxed);
+                None
+            });
+        }
+        for round in 0..10 {
+            let name = format!("new{round}");
+            let table = owner.create(&name).await;
+            let look_up = async |(number, me): (usize, &Process)| {
+                let lookup = Lookup::of_all(vec![name.clone(), format!("none{}", number % 5)]);
+                let names = me.logs.look_up(lookup).await.unwrap().state.catalog.names.clone();
+                assert_eq!(Vec::from_iter(names), [(name.clone(), table)]);
+            };
+            join_all(crowd.iter().enumerate().map(look_up)).await;
+        }
+        at_most(30, gets.load(Relaxed), "gets of other relays for 300 lookups")
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guess_at_a_pin_takes_no_request_beside_a_relay() {
+    let (world, _) = quiet_lake(1, true).await;
+    let me = world.newcomer();
+    version(&me).await;
+    sleep(SECOND).await;
+    me.bucket.take_counts();
+    assert_eq!(me.logs.last_pin_named("month-end").await, Ok(None));
+    assert_eq!(me.bucket.take_counts().gets, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_callers_of_many_relays_share_a_beacon_out_among_prefixes() {
+    let world = World::new(Profile::S3, 1);
+    world.process(Via::Direct).create("t").await;
+    let relays = join_all(["a", "b", "c", "d", "e", "f"].map(|it| world.start_relay(it))).await;
+    sleep(SECOND * 10).await;
+    let (crowd, gets) = ([(); 90].map(|()| world.newcomer()), Arc::new(Mutex::new(Vec::new())));
+    for me in &crowd {
+        let gets = gets.clone();
+        me.bucket.script(move |_, key| {
+            assert!(!key.contains("/log/"), "it left its relay");
+            gets.lock().extend(key.starts_with("lake/permits/").then(|| key.to_owned()));
+            None
+        });
+    }
+    tokio::spawn(async move {
+        loop {
+            relays.iter().for_each(|relay| relay.fall_behind());
+            sleep(SECOND / 30).await;
+        }
+    });
+    sleep(SECOND).await;
+    world.wires.delay(SECOND);
+    join_all(crowd.iter().map(version)).await;
+    let gets = gets.lock();
+    let most = gets.iter().map(|key| gets.iter().filter(|it| *it == key).count()).max().unwrap();
+    assert!(most * 2 < gets.len(), "one key had {most} gets of {}", gets.len());
 }
 
 #[tokio::test(start_paused = true)]
