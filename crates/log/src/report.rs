@@ -12,7 +12,6 @@ use ledgerline_format::{
 };
 use ledgerline_manifest::Commits;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Base, Floors, Head, Limit, Log, Target};
 
@@ -77,17 +76,8 @@ impl Report {
         self.sections.iter().map(|(name, _)| *name).take(MOST_NAMED).collect()
     }
 
-    /// Tells its outline from any other.
-    pub fn digest(&self) -> u64 {
-        xxh3_64(&self.outline.0)
-    }
-
-    /// The same report, for one who holds these sections, and perhaps the outline with this digest.
-    /// It is of use only once it is filled again.
-    pub fn without(mut self, held: &[Section], digest: Option<u64>) -> Self {
-        if digest.is_some_and(|digest| digest == self.digest()) {
-            self.outline.0.clear();
-        }
+    /// The same report, for one who holds these sections. It is of use only once it is filled again.
+    pub fn without(mut self, held: &[Section]) -> Self {
         let held = self.sections.iter_mut().filter(|(name, _)| held.contains(name));
         held.for_each(|(_, content)| content.0.clear());
         self
@@ -110,11 +100,8 @@ impl Report {
         self.sections.iter_mut().filter(|(_, content)| content.0.is_empty())
     }
 
-    /// Takes what was [left out](Self::without) from an earlier report, if it has that.
+    /// Takes the sections that were [left out](Self::without) from an earlier report, if it has them.
     pub fn filled_from(mut self, earlier: Option<&Self>) -> Option<Self> {
-        if self.outline.0.is_empty() {
-            self.outline = earlier?.outline.clone();
-        }
         for (name, content) in self.gaps() {
             *content = earlier?.section(*name)?;
         }

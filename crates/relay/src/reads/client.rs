@@ -454,7 +454,7 @@ impl Remote for Reader {
             let earlier = self.held.get(table);
             let held = earlier.as_ref().map(Report::sections).unwrap_or_default();
             let Some(Found::Head(report)) =
-                self.read(table, Query::Head { table, target, held, digest: None }).await?
+                self.read(table, Query::Head { table, target, held }).await?
             else {
                 return Ok(None);
             };

@@ -70,14 +70,8 @@ enum Query {
     /// What are this table's name and definition?
     Description(TableId),
     /// What is this table's head? I need only the commits that this target does, if any, and not
-    /// the sections that I hold, nor an outline with this digest.
-    Head {
-        table: TableId,
-        target: Option<Target>,
-        held: Vec<Section>,
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        digest: Option<u64>,
-    },
+    /// the sections that I hold.
+    Head { table: TableId, target: Option<Target>, held: Vec<Section> },
     /// What was it just past this limit? I have seen this later checkpoint.
     Past { table: TableId, limit: Limit, later: Checkpoint },
     /// What is in this section, which your report of a head has just left out?

@@ -95,8 +95,7 @@ impl Passing {
     async fn fetch_report(&self, table: TableId) -> Option<Arc<Report>> {
         let earlier = self.reports.lock().get(&table);
         let held = earlier.as_deref().map(Report::sections).unwrap_or_default();
-        let digest = earlier.as_deref().map(Report::digest);
-        let query = Query::Head { table, target: Some(Target::Latest), held, digest };
+        let query = Query::Head { table, target: Some(Target::Latest), held };
         let Found::Head(report) = self.ask(table, query).await? else { return None };
         let report = Arc::new(report.filled_from(earlier.as_deref())?);
         self.reports.lock().put(table, report.clone(), report.bytes());

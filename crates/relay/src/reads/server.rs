@@ -164,10 +164,10 @@ impl Reads {
     /// What the table's relay says, or else what this one finds in the bucket.
     async fn pass_on(self: &Arc<Self>, query: Query) -> Result<Prepared> {
         let passed = match query {
-            Query::Head { table, target, ref held, digest } => {
+            Query::Head { table, target, ref held } => {
                 let report = self.pass_report(table, target).await;
                 report.map(|it| {
-                    Prepared::Own(Found::Head(self.left_out.fit(table, it.without(held, digest))))
+                    Prepared::Own(Found::Head(self.left_out.fit(table, it.without(held))))
                 })
             }
             Query::Commits { table, after, hold } => {
@@ -198,9 +198,8 @@ impl Reads {
         match query {
             Query::Name(name) => own(async move { self.guess(&name).await }, Found::Table),
             Query::Description(table) => own(self.describe(table), Found::Description),
-            Query::Head { table, target, held, digest } => {
-                let fit =
-                    move |report: Report| self.left_out.fit(table, report.without(&held, digest));
+            Query::Head { table, target, held } => {
+                let fit = move |report: Report| self.left_out.fit(table, report.without(&held));
                 own(self.report(table, target).map_ok(fit), Found::Head)
             }
             Query::Section { table, section } => {
