@@ -24,7 +24,7 @@ use crate::Relay;
 use crate::sharing::{Sharing, Until};
 
 /// The least time between two calls for one table's head.
-const GAP: Duration = Duration::from_millis(15);
+const GAP: Duration = Duration::from_millis(20);
 /// After so long, beyond any hold, this relay reads the bucket itself.
 const PATIENCE: Duration = Duration::from_secs(1);
 const REPORTS_BYTES: usize = 32 << 20;
