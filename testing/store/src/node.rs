@@ -21,6 +21,7 @@ use crate::peer::{Dialer, Greeting, Peers, Request, Response};
 use crate::popular::Popular;
 use crate::repeats::{PutSummary, RecentPuts};
 use crate::replica::{self, Refusal, Replicas, Stance, copy::Arrivals, pace::Pace};
+use crate::rounds::Rounds;
 use crate::router::Routes;
 use crate::s3::{Contests, Entrant};
 use crate::shard::{self, Answer, Command, Id, Novelty, Outcome, Proposal, Query, Ticket};
@@ -37,6 +38,7 @@ pub struct Node {
     pub peers: Peers,
     pub replicas: Replicas,
     pub routes: Routes,
+    pub rounds: Rounds,
     pub throttle: Throttle,
     pub counters: Counters,
     pub stopping: CancellationToken,
@@ -79,6 +81,7 @@ impl Node {
             peers: Peers::new(map.subscribe(), dialer),
             replicas,
             routes,
+            rounds: Rounds::default(),
             throttle: Throttle::default(),
             counters: Counters::default(),
             stopping: CancellationToken::new(),
@@ -109,10 +112,7 @@ impl Node {
                 Some(short) => self.propose(shard, ticket, short).await,
                 None => Response::Written(Outcome::NeedsBody),
             },
-            Request::Read { shard, query, witnessed } => self
-                .read_latest(shard, query, witnessed)
-                .await
-                .unwrap_or_else(|refusal| self.refuse(shard, refusal)),
+            Request::Read { shard, query, witnessed } => self.lead_read(shard, query, witnessed).await,
             Request::Contend { shard, key, entrant } => self.contend(shard, key, entrant),
             Request::Witness { shard } => self.testify(shard),
             Request::Leader { shard } => {
@@ -191,25 +191,54 @@ impl Node {
         self.replicas.stance(shard).map_or(Response::Failed, |own| Response::Term(own.term()))
     }
 
+    /// Answers a read as its shard's leader. If it is `witnessed`, the asker confirms that.
+    pub async fn lead_read(
+        self: &Arc<Self>,
+        shard: ShardId,
+        query: Query,
+        witnessed: bool,
+    ) -> Response {
+        let read = self.read_latest(shard, query, witnessed).await;
+        read.unwrap_or_else(|refusal| self.refuse(shard, refusal))
+    }
+
     async fn read_latest(
         self: &Arc<Self>,
         shard: ShardId,
         query: Query,
         witnessed: bool,
     ) -> Result<Response, Refusal> {
-        let (index, claim) = match self.replicas.stance(shard) {
-            Some(Stance::Leader { claim, index }) if witnessed && claim.needs_one_witness() => {
-                (index, Some(claim))
+        if let Some(Stance::Leader { claim, index }) = self.replicas.stance(shard)
+            && claim.needs_one_witness()
+        {
+            let Some(answer) = self.read_through(shard, index, &query).await? else {
+                return Ok(Response::Failed);
+            };
+            if witnessed {
+                return Ok(Response::Read(answer, Some(claim)));
+            } else if self.is_upheld(shard, &claim).await {
+                return Ok(Response::Read(answer, None));
             }
-            _ => (self.replicas.read_index(shard).await?, None),
-        };
+        }
+        let index = self.replicas.read_index(shard).await?;
+        let answer = self.read_through(shard, index, &query).await?;
+        Ok(answer.map_or(Response::Failed, |answer| Response::Read(answer, None)))
+    }
+
+    async fn read_through(
+        self: &Arc<Self>,
+        shard: ShardId,
+        index: u64,
+        query: &Query,
+    ) -> Result<Option<Answer>, Refusal> {
         let current = self.replicas.view_through(shard, index).await?;
         // A point read is cheaper than the trip to another thread, unless it has to wait.
-        let is_quick = matches!(query, Query::Object { .. }) && !current.keyspace().is_busy();
-        let node = self.clone();
-        let read = move || node.replicas.answer(shard, &current, &query);
-        let answer = if is_quick { read() } else { spawn_blocking(read).await.ok().flatten() };
-        Ok(answer.map_or(Response::Failed, |answer| Response::Read(answer, claim)))
+        if matches!(query, Query::Object { .. }) && !current.keyspace().is_busy() {
+            return Ok(self.replicas.answer(shard, &current, query));
+        }
+        let (node, query) = (self.clone(), query.clone());
+        let read = spawn_blocking(move || node.replicas.answer(shard, &current, &query));
+        Ok(read.await.ok().flatten())
     }
 
     fn refuse(&self, shard: ShardId, refusal: Refusal) -> Response {

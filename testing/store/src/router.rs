@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::future::ready;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -22,8 +23,6 @@ use crate::shard::{Answer, Command, Outcome, Query, Ticket};
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 /// A leader that takes longer may be frozen, so we look for a successor while we wait.
 const SUSPECT_AFTER: Duration = Duration::from_millis(200);
-/// How long after the leader's answer a read still waits for its witness.
-const WITNESS_PATIENCE: Duration = Duration::from_millis(50);
 const RETRY_AFTER: Duration = Duration::from_millis(10);
 const POLL_EVERY: Duration = Duration::from_millis(50);
 /// A larger body is worth a question to the leader, who may not need it.
@@ -49,8 +48,6 @@ pub struct Routes {
 #[derive(Default)]
 struct Route {
     leader: AtomicU64,
-    /// Another voter, to confirm reads. Nobody, until a leader has named the voters.
-    witness: AtomicU64,
     /// The last ticket number, and those still awaited.
     tickets: Mutex<(u64, BTreeSet<u64>)>,
 }
@@ -133,82 +130,88 @@ impl Node {
 
     pub async fn read(self: &Arc<Self>, shard: ShardId, query: Query) -> Result<Answer, Failure> {
         let _counted = self.routes.reads.enter(shard, 0);
-        let (witness, term) = self.call_witness(shard);
-        let ask = |query, witnessed| self.route(shard, Request::Read { shard, query, witnessed });
-        let Some(Response::Read(answer, claim)) = ask(query.clone(), true).await else {
-            return Err(Failure::NoMajority);
-        };
-        let Some(claim) = claim else { return Ok(answer) };
-        if let Ok(Some(term)) = timeout(WITNESS_PATIENCE, term).await
-            && claim.is_upheld_by(witness, term)
-        {
-            return Ok(answer);
+        // A follower is its own witness, which takes no message.
+        if let Some(Stance::Witness { term, is_voter: true }) = self.replicas.stance(shard) {
+            let request = Request::Read { shard, query: query.clone(), witnessed: true };
+            let Some(Response::Read(answer, claim)) = self.route(shard, request).await else {
+                return Err(Failure::NoMajority);
+            };
+            if claim.is_none_or(|claim| claim.is_upheld_by(self.id, term)) {
+                return Ok(answer);
+            }
         }
-        let next = claim.witness_other_than(witness).unwrap_or_default();
-        self.routes.shards[shard as usize].witness.store(next, Relaxed);
-        match ask(query, false).await {
+        match self.route(shard, Request::Read { shard, query, witnessed: false }).await {
             Some(Response::Read(answer, None)) => Ok(answer),
             _ => Err(Failure::NoMajority),
         }
     }
 
-    /// Asks a follower for its term. If this node is one, that takes no message.
-    fn call_witness(&self, shard: ShardId) -> (NodeId, impl Future<Output = Option<u64>>) {
-        if let Some(Stance::Witness { term, is_voter: true }) = self.replicas.stance(shard) {
-            return (self.id, ready(Some(term)).left_future());
-        }
-        let witness = self.routes.shards[shard as usize].witness.load(Relaxed);
-        let term = self.peers.call(witness, Request::Witness { shard }).map(|reply| match reply {
-            Some(Response::Term(term)) => Some(term),
-            _ => None,
-        });
-        (witness, term.right_future())
-    }
-
     pub async fn call(self: &Arc<Self>, node: NodeId, request: Request) -> Option<Response> {
-        if node == self.id {
-            Some(self.handle(request).await)
-        } else {
-            self.peers.call(node, request).await
+        // Boxed, or else every request's future would be as large as these.
+        match request {
+            request if node != self.id => self.peers.call(node, request).await,
+            Request::Read { shard, query, witnessed } => {
+                Some(Box::pin(self.lead_read(shard, query, witnessed)).await)
+            }
+            request => Some(Box::pin(self.handle(request)).await),
         }
     }
 
-    /// Asks each node that claims to lead, without giving up on those asked before.
     async fn route(self: &Arc<Self>, shard: ShardId, request: Request) -> Option<Response> {
+        let leader = self.routes.leader(shard);
+        let mut first = pin!(self.call(leader, request.clone()));
+        let first = match timeout(SUSPECT_AFTER, &mut first).await {
+            Ok(ended @ (None | Some(Response::Redirect { .. } | Response::Failed))) => {
+                ready(ended).left_future()
+            }
+            Ok(response) => return response,
+            Err(_) => first.right_future(),
+        };
+        let searching = Box::pin(self.search(shard, &request, leader, first));
+        timeout(GIVE_UP_AFTER, searching).await.ok()
+    }
+
+    /// Asks each node that claims to lead, without giving up on those asked before. The `first`
+    /// attempt has failed, or is late.
+    async fn search(
+        self: &Arc<Self>,
+        shard: ShardId,
+        request: &Request,
+        leader: NodeId,
+        first: impl Future<Output = Option<Response>> + Send,
+    ) -> Response {
         let known = &self.routes.shards[shard as usize].leader;
         let attempt = |node, request| async move { (node, self.call(node, request).await) };
-        let attempts = async {
-            let (mut attempts, mut asked) = (FuturesUnordered::new(), Vec::new());
-            let (mut next, mut pause, mut redirects) = (Some(known.load(Relaxed)), RETRY_AFTER, 0);
-            loop {
-                if let Some(node) = next.take().filter(|node| !asked.contains(node)) {
-                    known.store(node, Relaxed);
-                    asked.push(node);
-                    attempts.push(attempt(node, request.clone()));
-                    pause = SUSPECT_AFTER;
-                }
-                let (node, response) = tokio::select! {
-                    biased;
-                    Some(ended) = attempts.next() => ended,
-                    found = self.find_leader(shard, pause, &asked) => {
-                        next = found;
-                        continue;
-                    }
-                };
-                asked.retain(|other| *other != node);
-                redirects += 1;
-                pause = (RETRY_AFTER * redirects).min(POLL_EVERY);
-                match response {
-                    Some(Response::Redirect { leader, members }) => {
-                        self.learn(shard, &members);
-                        next = leader.filter(|leader| *leader != node && redirects == 1);
-                    }
-                    None | Some(Response::Failed) => {}
-                    Some(response) => return response,
-                }
+        let first = first.map(|response| (leader, response)).left_future();
+        let (mut attempts, mut asked) = (FuturesUnordered::from_iter([first]), vec![leader]);
+        let (mut next, mut pause, mut redirects) = (None, Duration::ZERO, 0);
+        loop {
+            if let Some(node) = next.take().filter(|node| !asked.contains(node)) {
+                known.store(node, Relaxed);
+                asked.push(node);
+                attempts.push(attempt(node, request.clone()).right_future());
+                pause = SUSPECT_AFTER;
             }
-        };
-        timeout(GIVE_UP_AFTER, attempts).await.ok()
+            let (node, response) = tokio::select! {
+                biased;
+                Some(ended) = attempts.next() => ended,
+                found = self.find_leader(shard, pause, &asked) => {
+                    next = found;
+                    continue;
+                }
+            };
+            asked.retain(|other| *other != node);
+            redirects += 1;
+            pause = (RETRY_AFTER * redirects).min(POLL_EVERY);
+            match response {
+                Some(Response::Redirect { leader, members }) => {
+                    self.learn(shard, &members);
+                    next = leader.filter(|leader| *leader != node && redirects == 1);
+                }
+                None | Some(Response::Failed) => {}
+                Some(response) => return response,
+            }
+        }
     }
 
     /// Polls the replicas for a second, after which their list may be out of date.

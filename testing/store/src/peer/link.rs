@@ -1,7 +1,7 @@
 //! The two ends of one connection between nodes.
 
 use std::collections::HashMap;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, IoSlice};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -11,7 +11,7 @@ use futures::{SinkExt, StreamExt};
 use parking_lot::Mutex;
 use protobuf::Message as _;
 use raft::eraftpb::Message;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufWriter};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::codec::length_delimited::Builder;
 
@@ -24,6 +24,8 @@ use crate::node::Node;
 /// Past this backlog frames are dropped, so that a frozen peer cannot fill our memory.
 const BACKLOG_BYTES: usize = 48 << 20;
 const LARGEST_FRAME_BYTES: usize = 64 << 20;
+/// No more frames join a write of this size.
+const WRITE_BYTES: usize = 256 << 10;
 const REDIAL_AFTER: Duration = Duration::from_millis(20);
 
 /// The calling end. It redials whenever it has something to send.
@@ -187,6 +189,10 @@ pub async fn serve(node: Arc<Node>, stream: impl Stream, agreed: StoreId) -> io:
             }
         }
         Frame::Call(id, Request::Witness { shard }) => replies.send(id, node.testify(shard)),
+        Frame::Call(id, Request::Read { shard, query, witnessed }) => {
+            let (node, replies) = (node.clone(), replies.clone());
+            tokio::spawn(async move { replies.send(id, node.lead_read(shard, query, witnessed).await) });
+        }
         Frame::Call(id, request) => {
             let (node, replies) = (node.clone(), replies.clone());
             tokio::spawn(async move { replies.send(id, node.handle(request).await) });
@@ -215,26 +221,39 @@ async fn read_frames(input: impl AsyncRead + Unpin, mut take: impl FnMut(Frame))
     Ok(())
 }
 
-/// Flushes only when the queue is empty, so that a busy link makes few system calls.
+/// Writes all that is queued in one call, so that a busy link makes few calls and few packets.
 async fn write_frames(
-    output: impl AsyncWrite + Unpin,
-    mut next: Option<Vec<u8>>,
+    mut output: impl AsyncWrite + Unpin,
+    first: Option<Vec<u8>>,
     queue: &mut mpsc::UnboundedReceiver<Vec<u8>>,
     taken: impl Fn(usize),
 ) -> io::Result<()> {
-    let mut output = BufWriter::with_capacity(32 << 10, output);
+    let mut frames = Vec::from_iter(first);
     loop {
-        while let Some(frame) = next {
-            output.write_u32(frame.len() as u32).await?;
-            output.write_all(&frame).await?;
-            next = queue.try_recv().ok().inspect(|frame| taken(frame.len()));
+        let lengths = Vec::from_iter(frames.iter().map(|it| (it.len() as u32).to_be_bytes()));
+        let pairs = lengths.iter().zip(&frames);
+        let mut slices = Vec::from_iter(pairs.flat_map(|(a, b)| [IoSlice::new(a), IoSlice::new(b)]));
+        let mut unsent = &mut slices[..];
+        while !unsent.is_empty() {
+            match output.write_vectored(unsent).await? {
+                0 => return Err(ErrorKind::WriteZero.into()),
+                sent => IoSlice::advance_slices(&mut unsent, sent),
+            }
         }
         output.flush().await?;
+        frames.clear();
         let Some(frame) = queue.recv().await else { return Ok(()) };
         // Requests that are ready to run get to add their frames. An idle node loses no time.
         tokio::task::yield_now().await;
-        taken(frame.len());
-        next = Some(frame);
+        let mut bytes = frame.len();
+        frames.push(frame);
+        while bytes < WRITE_BYTES
+            && let Ok(frame) = queue.try_recv()
+        {
+            bytes += frame.len();
+            frames.push(frame);
+        }
+        taken(bytes);
     }
 }
 

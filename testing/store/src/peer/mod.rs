@@ -46,7 +46,7 @@ pub enum Request {
     Read {
         shard: ShardId,
         query: Query,
-        /// The asker has called a witness, so the leader need not confirm that it leads.
+        /// The asker has a witness, so the leader need not confirm that it leads.
         witnessed: bool,
     },
     /// Whether a conditional put is the first that is due for a key that seems to be free.

@@ -194,6 +194,9 @@ impl Replicas {
 
     /// Waits until the entries up to `index` are applied.
     pub async fn view_through(&self, shard: ShardId, index: u64) -> Result<Arc<Current>, Refusal> {
+        if let Some(view) = self.view(shard).filter(|view| view.applied.index >= index) {
+            return Ok(view);
+        }
         let unknown = Refusal::NotLeader(None);
         let mut views = self.views.get(shard as usize).ok_or(unknown)?.subscribe();
         let view =

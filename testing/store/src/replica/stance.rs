@@ -3,7 +3,8 @@
 //! A leader's answer is fresh unless a later term committed something before the read began. That
 //! takes a majority in the later term, and terms never go back. So it is enough that a majority
 //! is seen, in any order and by anyone, to be in no later term once the read has begun. Of three
-//! voters, the leader is one, and the node that took the request asks one witness meanwhile.
+//! voters, the leader is one, and one witness is the other: the node that took the request, if it is
+//! a voter, or else one whom the leader asks.
 
 use serde::{Deserialize, Serialize};
 
@@ -48,9 +49,9 @@ impl Claim {
             && term <= self.term
     }
 
-    /// Whom to ask instead of one that did not help.
-    pub fn witness_other_than(&self, failed: NodeId) -> Option<NodeId> {
-        self.witnesses().find(|node| *node != failed)
+    /// Whom to ask: the leader's nearest neighbour, unless that one did not help.
+    pub fn witness_other_than(&self, failed: Option<NodeId>) -> Option<NodeId> {
+        self.witnesses().min_by_key(|node| (Some(*node) == failed, node.abs_diff(self.leader)))
     }
 
     fn witnesses(&self) -> impl Iterator<Item = NodeId> {

@@ -309,12 +309,12 @@ pub fn stream(
     range: Range<u64>,
     first: Bytes,
     is_popular: bool,
-) -> StreamingBlob {
+) -> s3s::Body {
     call.carried(range.end - range.start);
     call.transfer(first.len() as u64);
     let rest: Vec<_> = object.pieces(range).skip(1).collect();
     if rest.is_empty() {
-        return s3s::Body::from(first).into();
+        return first.into();
     }
     let (node, shard, fate) = (call.node.clone(), call.shard, call.fate);
     let (mut sender, receiver) = futures::channel::mpsc::channel(0);
@@ -336,5 +336,5 @@ pub fn stream(
         }
         Some(())
     });
-    StreamingBlob::wrap(receiver)
+    StreamingBlob::wrap(receiver).into()
 }

@@ -128,15 +128,23 @@ impl Call {
     }
 
     pub async fn finish<T>(mut self, result: S3Result<T>) -> S3Result<S3Response<T>> {
-        wait_until(self.start + self.fate.total).await;
+        self.end(result.as_ref().map_or_else(S3Error::status_code, |_| Some(StatusCode::OK))).await;
         if self.fate.loses_reply {
             let mut error = s3_error!(InternalError);
             error.set_headers(HeaderMap::from_iter([(HANG_UP, HeaderValue::from(1))]));
             return Err(error);
         }
-        let status = result.as_ref().map_or_else(S3Error::status_code, |_| Some(StatusCode::OK));
-        self.count.status = status.map_or(500, u16::from);
         result.map(S3Response::new)
+    }
+
+    /// Waits until the reply is due, and notes its status.
+    pub async fn end(&mut self, status: Option<StatusCode>) {
+        wait_until(self.start + self.fate.total).await;
+        self.count.status = match status {
+            _ if self.fate.loses_reply => 0,
+            Some(status) if status.is_success() => 200,
+            status => status.map_or(500, u16::from),
+        };
     }
 }
 

@@ -7,6 +7,7 @@ mod contest;
 mod list;
 mod objects;
 mod offered;
+mod plain;
 mod policy;
 mod shed;
 mod sts;
@@ -16,29 +17,55 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
+use hyper::{Request, Response};
 use s3s::dto::*;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3, S3Request, S3Response, S3Result};
 
 use self::access::Access;
-use self::call::Call;
-pub use self::call::HANG_UP;
+use self::call::{Call, HANG_UP};
 pub use self::contest::{Contests, Entrant};
-pub use self::shed::turn_away;
 use crate::cloud::Verb;
 use crate::keys::Keys;
 use crate::node::Node;
+use crate::server::Caller;
 use crate::shard::Millis;
 
 type Reply<T> = S3Result<S3Response<T>>;
 
-pub fn service(node: Arc<Node>, buckets: Vec<String>, keys: &Keys) -> S3Service {
-    let mut builder = S3ServiceBuilder::new(Front { node, buckets: buckets.clone() });
-    let access = Access { keys: keys.clone(), buckets };
-    builder.set_auth(access.clone());
-    builder.set_route(access.clone());
-    builder.set_access(access);
-    builder.build()
+pub struct Service {
+    node: Arc<Node>,
+    access: Access,
+    general: S3Service,
+}
+
+impl Service {
+    pub fn new(node: Arc<Node>, buckets: Vec<String>, keys: &Keys) -> Self {
+        let front = Front { node: node.clone(), buckets: buckets.clone() };
+        let mut builder = S3ServiceBuilder::new(front);
+        let access = Access { keys: keys.clone(), buckets };
+        builder.set_auth(access.clone());
+        builder.set_route(access.clone());
+        builder.set_access(access.clone());
+        Self { node, access, general: builder.build() }
+    }
+
+    /// Gives none if the connection is to close instead.
+    pub async fn answer(
+        &self,
+        mut request: Request<s3s::Body>,
+        caller: &Arc<Caller>,
+    ) -> Option<Response<s3s::Body>> {
+        if let Some(refusal) = shed::turn_away(&self.node, &request) {
+            return Some(refusal);
+        }
+        if let Some(reply) = plain::get(&self.node, &self.access, caller, &mut request).await {
+            return reply.ok();
+        }
+        request.extensions_mut().insert(caller.clone());
+        let reply = Box::pin(self.general.call(request)).await.ok();
+        reply.filter(|reply| !reply.headers().contains_key(HANG_UP))
+    }
 }
 
 struct Front {
@@ -61,7 +88,9 @@ impl S3 for Front {
     }
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
-        let mut call = self.call(Verb::Get, &request.input.bucket, &request.input.key);
+        let begun = request.extensions.get::<plain::Begun>().and_then(|it| it.0.lock().take());
+        let mut call = begun
+            .unwrap_or_else(|| self.call(Verb::Get, &request.input.bucket, &request.input.key));
         let result = objects::get(&mut call, request.input).await;
         call.finish(result).await
     }

@@ -7,13 +7,14 @@ use s3s::dto::{
     GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput, PutObjectInput,
     PutObjectOutput,
 };
-use s3s::{S3Request, S3Result, s3_error};
+use s3s::{S3Error, S3Request, S3Result, s3_error};
 
 use super::body::{self, Digests};
 use super::call::{Call, check, unknown};
 use super::timestamp;
 use crate::shard::{Answer, Attributes, Command, Object, Query, Span};
 
+pub const NO_SUCH_KEY: &str = "The specified key does not exist.";
 const LARGEST_METADATA_BYTES: usize = 2048;
 const LARGEST_DELETE: usize = 1000;
 
@@ -45,39 +46,80 @@ pub fn attributes(
     Ok(attributes)
 }
 
-pub async fn get(call: &mut Call, input: GetObjectInput) -> S3Result<GetObjectOutput> {
-    let span = match input.range {
+/// An object, with the first of the bytes that a get asks for.
+pub struct Found {
+    pub object: Object,
+    first: Bytes,
+    range: Option<dto::Range>,
+    is_popular: bool,
+}
+
+/// What a get sends of an object.
+pub struct Sent {
+    pub length: u64,
+    pub content_range: Option<String>,
+    pub body: s3s::Body,
+}
+
+impl Found {
+    pub fn send(self, call: &mut Call) -> S3Result<(Object, Sent)> {
+        let size = self.object.size();
+        let range = span_of(self.range).within(size);
+        if self.range.is_some() && range.is_empty() {
+            return Err(s3_error!(InvalidRange, "The object has {size} bytes."));
+        }
+        call.node.popular.note(&call.key, &range);
+        let sent = Sent {
+            length: range.end - range.start,
+            content_range: self
+                .range
+                .map(|_| format!("bytes {}-{}/{size}", range.start, range.end - 1)),
+            body: body::stream(call, &self.object, range, self.first, self.is_popular),
+        };
+        Ok((self.object, sent))
+    }
+}
+
+fn span_of(range: Option<dto::Range>) -> Span {
+    match range {
         None => Span::ALL,
         Some(dto::Range::Suffix { length }) => Span::Suffix(length),
         Some(dto::Range::Int { first, last }) => {
             Span::From { start: first, end: last.map_or(u64::MAX, |last| last.saturating_add(1)) }
         }
-    };
+    }
+}
+
+pub async fn find(call: &Call, range: Option<dto::Range>) -> S3Result<Option<Found>> {
+    let span = span_of(range);
     let is_popular =
         matches!(span, Span::From { start, .. } if call.node.popular.has(&call.key, start));
-    let shared = if is_popular { fetch_shared(call, span).await? } else { None };
-    let (object, first) = match shared {
-        Some(found) => found,
+    let shared = if is_popular { Box::pin(fetch_shared(call, span)).await? } else { None };
+    let found = match shared {
         None => fetch(call, Some(span)).await?,
+        found => found,
     };
+    Ok(found.map(|(object, first)| Found { object, first, range, is_popular }))
+}
+
+fn no_such_key() -> S3Error {
+    s3_error!(NoSuchKey, "{NO_SUCH_KEY}")
+}
+
+pub async fn get(call: &mut Call, input: GetObjectInput) -> S3Result<GetObjectOutput> {
+    let found = find(call, input.range).await?.ok_or_else(no_such_key)?;
     let conditions = Conditions {
         if_match: input.if_match,
         if_none_match: input.if_none_match,
         modified_since: input.if_modified_since,
         unmodified_since: input.if_unmodified_since,
     };
-    conditions.check(&object)?;
-    let (size, range) = (object.size(), span.within(object.size()));
-    if input.range.is_some() && range.is_empty() {
-        return Err(s3_error!(InvalidRange, "The object has {size} bytes."));
-    }
-    call.node.popular.note(&call.key, &range);
+    conditions.check(&found.object)?;
+    let (object, sent) = found.send(call)?;
     Ok(GetObjectOutput {
-        content_length: Some((range.end - range.start) as i64),
-        content_range: input
-            .range
-            .map(|_| format!("bytes {}-{}/{size}", range.start, range.end - 1)),
-        body: Some(body::stream(call, &object, range, first, is_popular)),
+        content_length: Some(sent.length as i64),
+        content_range: sent.content_range,
+        body: Some(sent.body.into()),
         accept_ranges: Some("bytes".into()),
         last_modified: Some(timestamp(object.modified)),
         e_tag: Some(ETag::Strong(object.etag)),
@@ -88,7 +130,7 @@ pub async fn get(call: &mut Call, input: GetObjectInput) -> S3Result<GetObjectOu
 }
 
 pub async fn head(call: &Call, input: HeadObjectInput) -> S3Result<HeadObjectOutput> {
-    let (object, _) = fetch(call, None).await?;
+    let (object, _) = fetch(call, None).await?.ok_or_else(no_such_key)?;
     let conditions = Conditions {
         if_match: input.if_match,
         if_none_match: input.if_none_match,
@@ -107,16 +149,16 @@ pub async fn head(call: &Call, input: HeadObjectInput) -> S3Result<HeadObjectOut
     })
 }
 
-async fn fetch(call: &Call, span: Option<Span>) -> S3Result<(Object, Bytes)> {
+async fn fetch(call: &Call, span: Option<Span>) -> S3Result<Option<(Object, Bytes)>> {
     match call.read(Query::Object { key: call.key.clone(), span }).await? {
-        Answer::Object(object, first) => Ok((object, first)),
-        _ => Err(s3_error!(NoSuchKey, "The specified key does not exist.")),
+        Answer::Object(object, first) => Ok(Some((object, first))),
+        _ => Ok(None),
     }
 }
 
 /// None if the object has no bytes there, or has gone since it was found.
 async fn fetch_shared(call: &Call, span: Span) -> S3Result<Option<(Object, Bytes)>> {
-    let (object, _) = fetch(call, None).await?;
+    let Some((object, _)) = fetch(call, None).await? else { return Ok(None) };
     let Some(first) = object.pieces(span.within(object.size())).next() else { return Ok(None) };
     Ok(call.node.piece(call.shard, first, true).await.ok().map(|first| (object, first)))
 }

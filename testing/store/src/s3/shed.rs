@@ -35,9 +35,9 @@ pub fn turn_away(node: &Node, request: &Request<s3s::Body>) -> Option<Response<s
     Some(refusal(StatusCode::SERVICE_UNAVAILABLE, "SlowDown", "This node has too much to do."))
 }
 
-fn refusal(status: StatusCode, code: &str, message: &str) -> Response<s3s::Body> {
-    let head = r#"<?xml version="1.0" encoding="UTF-8"?>"#;
-    let body = format!("{head}<Error><Code>{code}</Code><Message>{message}</Message></Error>");
+pub(super) fn refusal(status: StatusCode, code: &str, message: &str) -> Response<s3s::Body> {
+    let head = r#"<?xml version="1.0" encoding="UTF-8"?><Error><Code>"#;
+    let body = [head, code, "</Code><Message>", message, "</Message></Error>"].concat();
     let mut response = Response::new(Bytes::from(body).into());
     *response.status_mut() = status;
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));

@@ -1,21 +1,19 @@
 //! The node's one port.
 
+use std::cell::RefCell;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use futures::TryFutureExt;
 use futures::future::join;
 use hyper::body::Body as _;
 use hyper::body::Incoming;
-use hyper::header::{CONNECTION, DATE, EXPECT, HeaderValue};
+use hyper::header::{CONNECTION, DATE, EXPECT, HeaderValue, SERVER};
 use hyper::server::conn::http1;
 use hyper::{Method, Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::process::{Resource, getrlimit};
-use s3s::dto::{Timestamp, TimestampFormat};
-use s3s::service::S3Service;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -51,7 +49,7 @@ pub async fn listen(address: &str) -> io::Result<TcpListener> {
 
 struct Site {
     node: Arc<Node>,
-    s3: S3Service,
+    s3: s3::Service,
     admin: axum::Router,
     /// The header `Server`. By it a relay knows that a voucher has reached this cluster and no other.
     name: Option<HeaderValue>,
@@ -62,7 +60,7 @@ pub async fn serve(listener: TcpListener, node: Arc<Node>, buckets: Vec<String>,
     let id = xxhash_rust::xxh3::xxh3_64(keys.admin_key.as_bytes()) as u32;
     let name = format!("ledgerline-store/{id:x}").parse().ok();
     let (s3, admin) =
-        (s3::service(node.clone(), buckets, &keys), admin::routes(node.clone(), keys.admin_key));
+        (s3::Service::new(node.clone(), buckets, &keys), admin::routes(node.clone(), keys.admin_key));
     let site = Arc::new(Site { node, s3, admin, name });
     let (connections, most) = (TaskTracker::new(), most_connections());
     let mut closing = site.node.stopping.child_token();
@@ -130,11 +128,9 @@ impl Site {
         caller: &Arc<Caller>,
         closing: &CancellationToken,
     ) -> io::Result<()> {
-        let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
+        let service = hyper::service::service_fn(|request| {
             caller.silence.cancel();
-            request.extensions_mut().insert(caller.clone());
-            let name = self.name.clone();
-            Box::pin(self.clone().answer(request).map_ok(|it| marked(it, name)))
+            Box::pin(self.answer(request, caller))
         });
         let mut connection = pin!(
             http1::Builder::new()
@@ -153,49 +149,59 @@ impl Site {
     }
 
     async fn answer(
-        self: Arc<Self>,
+        &self,
         request: Request<Incoming>,
+        caller: &Arc<Caller>,
     ) -> io::Result<Response<s3s::Body>> {
-        if request.body().is_end_stream() {
-            return self.dispatch(request.map(|_| s3s::Body::empty())).await;
-        }
+        let mut response = match request.body().is_end_stream() {
+            true => self.dispatch(request.map(|_| s3s::Body::empty()), caller).await?,
+            false => Box::pin(self.answer_with_body(request, caller)).await?,
+        };
+        response.headers_mut().extend(date().map(|it| (DATE, it)));
+        response.headers_mut().extend(self.name.clone().map(|it| (SERVER, it)));
+        Ok(response)
+    }
+
+    async fn answer_with_body(
+        &self,
+        request: Request<Incoming>,
+        caller: &Arc<Caller>,
+    ) -> io::Result<Response<s3s::Body>> {
         let (mut head, body) = request.into_parts();
         let body = SharedBody::new(body, head.headers.contains_key(EXPECT));
         if head.method == Method::POST {
             head.extensions.insert(body.keep_copy());
         }
         let request = Request::from_parts(head, s3s::Body::http_body(body.clone()));
-        let mut response = self.dispatch(request).await?;
+        let mut response = self.dispatch(request, caller).await?;
         if !body.finish().await {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         Ok(response)
     }
 
-    async fn dispatch(&self, request: Request<s3s::Body>) -> io::Result<Response<s3s::Body>> {
+    async fn dispatch(&self, mut request: Request<s3s::Body>, caller: &Arc<Caller>) -> io::Result<Response<s3s::Body>> {
         let path = request.uri().path();
         if path.starts_with("/_") || path == "/health" || path == "/metrics" {
-            let Ok(response) = self.admin.clone().oneshot(request).await;
+            request.extensions_mut().insert(caller.clone());
+            let Ok(response) = Box::pin(self.admin.clone().oneshot(request)).await;
             return Ok(response.map(s3s::Body::http_body_unsync));
         }
-        if let Some(refusal) = s3::turn_away(&self.node, &request) {
-            return Ok(refusal);
-        }
-        match self.s3.call(request).await {
-            Ok(response) if !response.headers().contains_key(s3::HANG_UP) => Ok(response),
-            _ => Err(io::ErrorKind::ConnectionAborted.into()),
-        }
+        self.s3.answer(request, caller).await.ok_or_else(|| io::ErrorKind::ConnectionAborted.into())
     }
 }
 
 /// Clients go by this date. hyper's own never goes back, so it outlasts a clock that was ahead.
-fn marked(mut response: Response<s3s::Body>, name: Option<HeaderValue>) -> Response<s3s::Body> {
-    let mut date = Vec::new();
-    if Timestamp::from(SystemTime::now()).format(TimestampFormat::HttpDate, &mut date).is_ok()
-        && let Ok(date) = HeaderValue::from_bytes(&date)
-    {
-        response.headers_mut().insert(DATE, date);
+fn date() -> Option<HeaderValue> {
+    thread_local! {
+        static LAST: RefCell<(u64, Option<HeaderValue>)> = const { RefCell::new((0, None)) };
     }
-    response.headers_mut().extend(name.map(|it| (hyper::header::SERVER, it)));
-    response
+    let now = SystemTime::now();
+    let second = now.duration_since(UNIX_EPOCH).ok()?.as_secs();
+    LAST.with_borrow_mut(|last| {
+        if last.0 != second {
+            *last = (second, httpdate::fmt_http_date(now).try_into().ok());
+        }
+        last.1.clone()
+    })
 }
