@@ -15,6 +15,11 @@ use crate::Failure;
 const PENALTY: Duration = Duration::from_secs(1);
 /// An endpoint that owes answers and has given none for this long is avoided until it does.
 const SILENCE: Duration = Duration::from_millis(400);
+/// One whose quick requests take this long on average, and [`SLOWER`] times another's, is slow.
+const SLOW: Duration = Duration::from_millis(100);
+const SLOWER: u32 = 3;
+/// How long a slow one is avoided. Then its next answers show whether it still is.
+const SLOW_PENALTY: Duration = Duration::from_secs(5);
 
 /// How many requests at once go to one endpoint before the next is used.
 const SHARE: usize = 4;
@@ -39,6 +44,9 @@ struct Health {
     /// Since when it has owed an answer and given none.
     quiet_since: Option<Instant>,
     failed: Option<Instant>,
+    /// The mean time of its last few quick requests, and when that was found to be slow.
+    pace: Duration,
+    was_slow: Option<Instant>,
     /// The keys whose requests it failed and no endpoint has answered since, and whether it refused.
     failures: VecDeque<(Key, bool)>,
 }
@@ -82,7 +90,7 @@ impl<T> Endpoints<T> {
     fn choose_by(&self, key: &str, share: usize) -> Visit<'_, T> {
         let count = self.clients.len();
         if count == 1 {
-            return Visit { endpoints: self, index: 0, key: 0 };
+            return Visit { endpoints: self, index: 0, key: 0, began: None };
         }
         let key = BuildHasherDefault::<DefaultHasher>::default().hash_one(key);
         let (now, mut all) = (Instant::now(), self.health.lock());
@@ -94,6 +102,7 @@ impl<T> Endpoints<T> {
                 is_any_left && health.has_refused(key),
                 health.quiet_since.is_some_and(|since| now - since > SILENCE),
                 health.failed.filter(|failed| now - *failed < PENALTY),
+                health.was_slow.is_some_and(|was_slow| now - was_slow < SLOW_PENALTY),
                 health.owes(key),
                 health.all_owed / share,
             )
@@ -103,7 +112,7 @@ impl<T> Endpoints<T> {
         *all[index].owed.entry(key).or_default() += 1;
         all[index].all_owed += 1;
         all[index].quiet_since.get_or_insert(now);
-        Visit { endpoints: self, index, key }
+        Visit { endpoints: self, index, key, began: Some(now) }
     }
 }
 
@@ -112,9 +121,24 @@ pub struct Visit<'a, T> {
     endpoints: &'a Endpoints<T>,
     index: usize,
     key: Key,
+    /// None if there is no other endpoint.
+    began: Option<Instant>,
 }
 
 impl<T> Visit<'_, T> {
+    /// Notes that a get of few bytes has been answered. Its time tells how well the endpoint is.
+    pub fn time(&self) {
+        let Some(began) = self.began else { return };
+        let (now, mut all) = (Instant::now(), self.endpoints.health.lock());
+        let others = all.iter().enumerate().filter(|(index, _)| *index != self.index);
+        let slow = others.map(|(_, other)| SLOW.max(other.pace * SLOWER));
+        let pace = (all[self.index].pace * 3 + (now - began)) / 4;
+        if pace > SLOW && slow.min().is_some_and(|slow| pace > slow) {
+            all[self.index].was_slow = Some(now);
+        }
+        all[self.index].pace = pace;
+    }
+
     /// Notes how the request ended.
     pub fn finish<R>(&self, result: Result<R, Failure>) -> Result<R, Failure> {
         let (now, mut all) = (Instant::now(), self.endpoints.health.lock());
@@ -183,6 +207,28 @@ mod tests {
         assert_eq!(next_four(&endpoints, "y"), "bbbb");
         advance(PENALTY).await;
         assert_eq!(next_four(&endpoints, "y"), "aaaa");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_endpoint_gets_few_requests_and_no_copies_unless_all_are_slow() {
+        let endpoints = Endpoints::new(vec!['a', 'b', 'c'], 0);
+        let visit = async |count: usize, [of_a, of_others]: [u64; 2]| {
+            let mut visited = String::new();
+            for _ in 0..count {
+                let visit = endpoints.choose("x");
+                advance(Duration::from_millis(if *visit == 'a' { of_a } else { of_others })).await;
+                visit.time();
+                visited.push(*visit);
+            }
+            visited
+        };
+        assert_eq!(visit(4, [200, 20]).await, "aaab");
+        let twins = [(); 3].map(|()| endpoints.choose("y"));
+        assert!(twins.iter().all(|twin| **twin != 'a'));
+        drop(twins);
+        assert_eq!(visit(1000, [200, 20]).await.matches('a').count(), 3);
+        assert!(visit(500, [20, 20]).await.ends_with("aaaa"));
+        assert!(visit(100, [200, 200]).await.ends_with(&"a".repeat(50)));
     }
 
     #[tokio::test(start_paused = true)]

@@ -60,6 +60,8 @@ use vouchers::{Notary, Scrutiny};
 
 /// One request carries about 80 MB a second, so anything larger than two parts goes in parts.
 const PART_BYTES: usize = 8 << 20;
+/// A get of up to this size takes no longer than one of nothing.
+const QUICK_BYTES: usize = 64 << 10;
 const MOST_PARTS: usize = 10_000;
 const PARTS_AT_ONCE: usize = 16;
 
@@ -219,6 +221,10 @@ impl Bucket for Cloud {
             Err(error) if is_missing(&error) => Ok(None),
             found => found.map(Some),
         };
+        if found.as_ref().is_ok_and(|it| it.as_ref().map_or(0, |it| it.bytes.len()) <= QUICK_BYTES)
+        {
+            store.time();
+        }
         store.finish(found.map_err(failure))
     }
 

@@ -2,12 +2,14 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
 use raft_engine::LogBatch;
 
 use super::applier::Applier;
+use super::hunger::Hunger;
 use super::log::{Log, Mark, Record};
 use super::member::TICK;
 use super::syncer::{self, Write};
@@ -136,6 +138,7 @@ impl Driver {
 
     fn run(&mut self, inbox: &mpsc::Receiver<Event>) -> Result<()> {
         let mut next_tick = Instant::now();
+        let mut hunger = Hunger::new(next_tick);
         loop {
             if let Ok(first) =
                 inbox.recv_timeout(next_tick.saturating_duration_since(Instant::now()))
@@ -145,6 +148,8 @@ impl Driver {
                 }
             }
             if Instant::now() >= next_tick {
+                let lost_percent = hunger.note(next_tick, Instant::now());
+                self.node.replicas.lost_percent.store(lost_percent, Relaxed);
                 // Missed ticks are not made up: a node that was frozen has heard no silence.
                 next_tick = Instant::now() + TICK;
                 self.tick()?;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -13,11 +14,10 @@ use tokio_util::task::AbortOnDropHandle;
 use super::damage::Damage;
 use super::driver::Outbox;
 use super::log::{Log, Mark, snapshot_of};
-use super::pace;
 use super::placement::Step;
 use super::reads::Reads;
 use super::rejoin::{Floor, Standing, find_floor};
-use super::{Fitness, Follower, Input, Refusal, Reply, Report};
+use super::{Fitness, Follower, Input, Refusal, Reply, Report, hunger, pace};
 use crate::disk::Generation;
 use crate::map::{NodeId, ShardId};
 use crate::node::Node;
@@ -127,6 +127,8 @@ impl Member {
         }
         if ticks.is_multiple_of(10) {
             self.mend();
+        } else if self.leads() && self.is_starved(self.fitness()) {
+            self.find_heir(); // Its ticks are few.
         }
     }
 
@@ -212,15 +214,22 @@ impl Member {
             // The floor may be an entry that was never synced, and that nobody holds now.
             self.ask_for_floor(None);
         }
-        if self.leads() && (self.fitness().unfit || self.is_slow(self.fitness())) {
-            let followers = self.followers();
-            let fit = |follower: &&Follower| follower.can_lead() && self.is_voter(follower.node);
-            if let Some(heir) = followers.iter().find(fit) {
-                tracing::info!(shard = self.shard, fitness = ?self.fitness(), "handing over");
-                self.raft.transfer_leader(heir.node);
-            }
+        let own = self.fitness();
+        if self.leads() && (own.unfit || self.is_slow(own) || self.is_starved(own)) {
+            self.find_heir();
         }
         self.mend_damage();
+    }
+
+    fn find_heir(&mut self) {
+        let followers = self.followers();
+        let fit = |follower: &&Follower| follower.can_lead() && self.is_voter(follower.node);
+        if let Some(heir) = followers.iter().find(fit)
+            && self.raft.raft.lead_transferee != Some(heir.node)
+        {
+            tracing::info!(shard = self.shard, fitness = ?self.fitness(), "handing over");
+            self.raft.transfer_leader(heir.node);
+        }
     }
 
     pub fn take(&mut self, input: Input, outbox: &mut Outbox) -> Result<()> {
@@ -418,20 +427,31 @@ impl Member {
             let (at, fitness) =
                 self.heard.get(node).copied().unwrap_or((self.since, Fitness::default()));
             let caught_up = progress.matched > 0 && progress.matched + 16 >= committed;
-            let is_slow = self.is_slow(fitness);
-            Follower { node: *node, silence: at.elapsed(), caught_up, is_slow, fitness }
+            let (is_slow, is_starved) = (self.is_slow(fitness), self.is_starved(fitness));
+            Follower { node: *node, silence: at.elapsed(), caught_up, is_slow, is_starved, fitness }
         };
         others.map(follower).collect()
     }
 
     /// Whether a replica's disk is slow beside the quickest of the voters that are in touch.
     fn is_slow(&self, replica: Fitness) -> bool {
+        let sync_times = self.in_touch().filter_map(|fitness| fitness.sync_time);
+        let quickest = sync_times.fold(self.node.sync_time(), Duration::min);
+        replica.sync_time.is_some_and(|sync_time| pace::is_slow(sync_time, quickest))
+    }
+
+    /// Whether a replica is starved beside the best fed of them.
+    fn is_starved(&self, replica: Fitness) -> bool {
+        let losses = self.in_touch().filter_map(|fitness| fitness.lost_percent);
+        let least = losses.fold(self.node.replicas.lost_percent.load(Relaxed), u8::min);
+        replica.lost_percent.is_some_and(|lost| hunger::is_starved(lost, least))
+    }
+
+    fn in_touch(&self) -> impl Iterator<Item = Fitness> {
         let in_touch = self.heard.iter().filter(|(node, (at, _))| {
             self.is_voter(**node) && at.elapsed() < Duration::from_secs(1)
         });
-        let sync_times = in_touch.filter_map(|(_, (_, fitness))| fitness.sync_time);
-        let quickest = sync_times.fold(self.node.sync_time(), Duration::min);
-        replica.sync_time.is_some_and(|sync_time| pace::is_slow(sync_time, quickest))
+        in_touch.map(|(_, (_, fitness))| *fitness)
     }
 
     fn slowest_follower(&self) -> u64 {
@@ -454,6 +474,7 @@ impl Member {
             disk_full: self.node.is_disk_full(),
             unfit,
             sync_time: Some(self.node.sync_time()),
+            lost_percent: Some(self.node.replicas.lost_percent.load(Relaxed)),
         }
     }
 

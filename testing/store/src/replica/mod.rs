@@ -8,6 +8,7 @@ mod applier;
 pub mod copy;
 mod damage;
 mod driver;
+mod hunger;
 pub mod janitor;
 mod log;
 mod member;
@@ -21,6 +22,7 @@ mod stance;
 mod syncer;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::AtomicU8;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -50,6 +52,9 @@ pub struct Fitness {
     /// How long its disk takes to sync. Only release 0.1.0 does not say.
     #[serde(default)]
     pub sync_time: Option<Duration>,
+    /// How much of its time it has lately been kept from running. Releases up to 0.4.0 do not say.
+    #[serde(default)]
+    pub lost_percent: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -87,6 +92,8 @@ pub struct Follower {
     pub caught_up: bool,
     /// Its disk is much slower than another replica's.
     pub is_slow: bool,
+    /// It is kept from running much more than another replica is.
+    pub is_starved: bool,
     pub fitness: Fitness,
 }
 
@@ -154,6 +161,8 @@ pub struct Replicas {
     events: mpsc::Sender<Event>,
     views: Vec<watch::Sender<Option<Arc<Current>>>>,
     stances: Vec<RwLock<Option<Stance>>>,
+    /// This node's, as in [`Fitness`].
+    lost_percent: AtomicU8,
 }
 
 /// The driver's end of [`Replicas`].
@@ -164,7 +173,7 @@ impl Replicas {
         let (events, inbox) = mpsc::channel();
         let views = (0..shards).map(|_| watch::Sender::new(None)).collect();
         let stances = (0..shards).map(|_| RwLock::default()).collect();
-        (Self { events, views, stances }, Inbox(inbox))
+        (Self { events, views, stances, lost_percent: 0.into() }, Inbox(inbox))
     }
 
     pub fn deliver(&self, shard: ShardId, fitness: Fitness, message: Message) {

@@ -26,7 +26,7 @@ pub enum Step {
 
 impl Follower {
     pub fn can_lead(&self) -> bool {
-        let is_well = !self.fitness.unfit && !self.is_slow;
+        let is_well = !self.fitness.unfit && !self.is_slow && !self.is_starved;
         self.caught_up && is_well && self.silence < Duration::from_millis(400)
     }
 }

@@ -132,6 +132,46 @@ async fn a_slow_disk_loses_its_leaders_and_then_its_replicas_until_it_recovers()
     verify(&cluster.client(4), &told).await;
 }
 
+#[tokio::test]
+async fn a_starved_node_leads_nothing_until_it_is_fed() {
+    let cluster = Cluster::up("--shards 6").await;
+    let clients = [cluster.client(2), cluster.client(3)];
+    let leaders = async || {
+        Vec::from_iter(cluster.replicas(2).await.iter().map(|replica| replica["leader"].as_u64()))
+    };
+    eventually("its share", async || leaders().await.contains(&Some(1))).await;
+    let starve = async {
+        loop {
+            cluster.signal(1, Signal::STOP);
+            let wakes = scopeguard::guard((), |()| cluster.signal(1, Signal::CONT));
+            sleep(Duration::from_millis(270)).await;
+            drop(wakes);
+            sleep(Duration::from_millis(30)).await;
+        }
+    };
+    let watch = async {
+        let is_known = async || {
+            cluster.replicas(1).await[0]["fitness"]["lost_percent"].as_u64() > Some(60)
+                && leaders().await.iter().all(|leader| *leader > Some(1))
+        };
+        eventually("the handover", is_known).await;
+        // Longer than a node is remembered to have been starved.
+        for _ in 0..120 {
+            sleep(Duration::from_millis(100)).await;
+            assert!(!leaders().await.contains(&Some(1)), "a shard went back");
+        }
+    };
+    let faults = async {
+        tokio::select! {
+            () = starve => {}
+            () = watch => {}
+        }
+    };
+    let told = race_for_positions(&clients, faults).await;
+    eventually("its share", async || leaders().await.contains(&Some(1))).await;
+    verify(&cluster.client(1), &told).await;
+}
+
 /// Forwards to `target` while `open` is true, and swallows everything otherwise.
 async fn proxy(target: String, open: watch::Receiver<bool>) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
