@@ -31,6 +31,7 @@ mod popular;
 mod reclaim;
 mod repeats;
 mod replica;
+mod right_of_way;
 mod rounds;
 mod router;
 mod s3;

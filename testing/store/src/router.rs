@@ -18,6 +18,7 @@ use crate::node::Node;
 use crate::peer::{Request, Response};
 use crate::repeats::PutSummary;
 use crate::replica::Stance;
+use crate::right_of_way::RightOfWay;
 use crate::shard::{Answer, Command, Outcome, Query, Ticket};
 
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
@@ -41,6 +42,7 @@ pub struct Routes {
     pub founding: Founding,
     pub reads: Backlog,
     pub writes: Backlog,
+    pub right_of_way: RightOfWay,
     session: u64,
     shards: Vec<Route>,
 }
@@ -70,6 +72,7 @@ impl Routes {
             founding,
             reads: Backlog::new(founding.shards),
             writes: Backlog::new(founding.shards),
+            right_of_way: RightOfWay::new(founding.shards),
             session: rand::random(),
             shards: (0..founding.shards).map(route).collect(),
         }

@@ -20,6 +20,7 @@ use super::contest::Contender;
 use super::offered::CHECKSUMS;
 use crate::map::ShardId;
 use crate::node::Node;
+use crate::right_of_way::LONG_BYTES;
 use crate::server::BodyCopy;
 use crate::shard::{Blob, Body, CHUNK_BYTES, Chunk, Command, Id, Object, Outcome};
 
@@ -144,6 +145,7 @@ struct Staging {
     shard: ShardId,
     blob: Id,
     sent: u32,
+    gives_way: bool,
     writes: JoinSet<S3Result<()>>,
 }
 
@@ -155,7 +157,11 @@ impl Staging {
             Command::Stage { blob: self.blob, number: self.sent, chunk: Chunk::new(bytes) };
         self.node.receiving.lock().insert(self.blob);
         self.sent += 1;
-        self.writes.spawn(async move { check(node.write(shard, command).await.map_err(unknown)?) });
+        let gives_way = self.gives_way;
+        self.writes.spawn(async move {
+            let _turn = if gives_way { node.routes.right_of_way.turn(shard).await } else { None };
+            check(node.write(shard, command).await.map_err(unknown)?)
+        });
         Ok(())
     }
 
@@ -215,8 +221,15 @@ pub async fn store(
     if contender.is_some() && !digests.headers.contains_key("content-md5") {
         digests.md5 = None;
     }
-    let mut staging =
-        Staging { node: node.clone(), shard, blob: Id::fresh(), sent: 0, writes: JoinSet::new() };
+    let gives_way = !conditional && expected > LONG_BYTES;
+    let mut staging = Staging {
+        node: node.clone(),
+        shard,
+        blob: Id::fresh(),
+        sent: 0,
+        gives_way,
+        writes: JoinSet::new(),
+    };
     let mut held = Vec::new();
     let hold = contender.is_some().then_some(&mut held);
     let (last, size) = receive(call, body, &mut digests, &mut staging, hold).await?;
@@ -235,8 +248,12 @@ pub async fn store(
         wait_until(due).await;
         let (blob, last) = (Blob { id: staging.blob, size }, Chunk::new(last));
         let command = publish(Body { blob, last, etag: etag.clone() });
+        let began = Instant::now();
         // If this fails and yet lands, it either comes before the discard and keeps its chunks, or expires.
         let outcome = staging.node.write(shard, command).await.map_err(unknown)?;
+        if size <= LONG_BYTES as u64 {
+            node.routes.right_of_way.note(began.elapsed());
+        }
         if outcome == Outcome::Done {
             staging.keep();
         }
