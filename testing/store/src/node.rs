@@ -112,7 +112,9 @@ impl Node {
                 Some(short) => self.propose(shard, ticket, short).await,
                 None => Response::Written(Outcome::NeedsBody),
             },
-            Request::Read { shard, query, witnessed } => self.lead_read(shard, query, witnessed).await,
+            Request::Read { shard, query, witnessed } => {
+                self.lead_read(shard, query, witnessed).await
+            }
             Request::Contend { shard, key, entrant } => self.contend(shard, key, entrant),
             Request::Witness { shard } => self.testify(shard),
             Request::Leader { shard } => {

@@ -191,7 +191,9 @@ pub async fn serve(node: Arc<Node>, stream: impl Stream, agreed: StoreId) -> io:
         Frame::Call(id, Request::Witness { shard }) => replies.send(id, node.testify(shard)),
         Frame::Call(id, Request::Read { shard, query, witnessed }) => {
             let (node, replies) = (node.clone(), replies.clone());
-            tokio::spawn(async move { replies.send(id, node.lead_read(shard, query, witnessed).await) });
+            tokio::spawn(
+                async move { replies.send(id, node.lead_read(shard, query, witnessed).await) },
+            );
         }
         Frame::Call(id, request) => {
             let (node, replies) = (node.clone(), replies.clone());
@@ -232,7 +234,8 @@ async fn write_frames(
     loop {
         let lengths = Vec::from_iter(frames.iter().map(|it| (it.len() as u32).to_be_bytes()));
         let pairs = lengths.iter().zip(&frames);
-        let mut slices = Vec::from_iter(pairs.flat_map(|(a, b)| [IoSlice::new(a), IoSlice::new(b)]));
+        let mut slices =
+            Vec::from_iter(pairs.flat_map(|(a, b)| [IoSlice::new(a), IoSlice::new(b)]));
         let mut unsent = &mut slices[..];
         while !unsent.is_empty() {
             match output.write_vectored(unsent).await? {

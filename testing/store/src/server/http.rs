@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 
+use super::stay::staying;
 use super::unread::SharedBody;
 use super::{Caller, admin};
 use crate::keys::Keys;
@@ -59,8 +60,10 @@ struct Site {
 pub async fn serve(listener: TcpListener, node: Arc<Node>, buckets: Vec<String>, keys: Keys) {
     let id = xxhash_rust::xxh3::xxh3_64(keys.admin_key.as_bytes()) as u32;
     let name = format!("ledgerline-store/{id:x}").parse().ok();
-    let (s3, admin) =
-        (s3::Service::new(node.clone(), buckets, &keys), admin::routes(node.clone(), keys.admin_key));
+    let (s3, admin) = (
+        s3::Service::new(node.clone(), buckets, &keys),
+        admin::routes(node.clone(), keys.admin_key),
+    );
     let site = Arc::new(Site { node, s3, admin, name });
     let (connections, most) = (TaskTracker::new(), most_connections());
     let mut closing = site.node.stopping.child_token();
@@ -141,7 +144,7 @@ impl Site {
                 .with_upgrades()
         );
         tokio::select! {
-            ended = connection.as_mut() => return ended.map_err(io::Error::other),
+            ended = staying(connection.as_mut()) => return ended.map_err(io::Error::other),
             _ = join(closing.cancelled(), caller.silence.cancelled()) => {}
         }
         connection.as_mut().graceful_shutdown();
@@ -180,7 +183,11 @@ impl Site {
         Ok(response)
     }
 
-    async fn dispatch(&self, mut request: Request<s3s::Body>, caller: &Arc<Caller>) -> io::Result<Response<s3s::Body>> {
+    async fn dispatch(
+        &self,
+        mut request: Request<s3s::Body>,
+        caller: &Arc<Caller>,
+    ) -> io::Result<Response<s3s::Body>> {
         let path = request.uri().path();
         if path.starts_with("/_") || path == "/health" || path == "/metrics" {
             request.extensions_mut().insert(caller.clone());
