@@ -20,7 +20,6 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 
-use super::stay::staying;
 use super::unread::SharedBody;
 use super::{Caller, admin};
 use crate::keys::Keys;
@@ -144,7 +143,7 @@ impl Site {
                 .with_upgrades()
         );
         tokio::select! {
-            ended = staying(connection.as_mut()) => return ended.map_err(io::Error::other),
+            ended = connection.as_mut() => return ended.map_err(io::Error::other),
             _ = join(closing.cancelled(), caller.silence.cancelled()) => {}
         }
         connection.as_mut().graceful_shutdown();

@@ -5,7 +5,6 @@ mod caller;
 mod http;
 mod recovery;
 mod space;
-mod stay;
 mod unread;
 
 use std::fs::File;
@@ -103,8 +102,7 @@ impl Serve {
         let claim = self.claim_folder()?;
         std::mem::forget(claim); // Our threads write to the folder until the process ends.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let threads = std::env::var("XT")
-            .map_or(self.threads.map_or(cores.min(4), usize::from), |it| it.parse().unwrap());
+        let threads = self.threads.map_or(cores.min(4), usize::from);
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(threads)
             .enable_all()
