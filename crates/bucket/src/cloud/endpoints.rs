@@ -133,7 +133,7 @@ impl<T> Visit<'_, T> {
         let others = all.iter().enumerate().filter(|(index, _)| *index != self.index);
         let slow = others.map(|(_, other)| SLOW.max(other.pace * SLOWER));
         let pace = (all[self.index].pace * 3 + (now - began)) / 4;
-        if pace > SLOW && slow.min().is_some_and(|slow| pace > slow) {
+        if now - began > SLOW && slow.min().is_some_and(|slow| pace > slow) {
             all[self.index].was_slow = Some(now);
         }
         all[self.index].pace = pace;

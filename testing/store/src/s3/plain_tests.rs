@@ -37,7 +37,9 @@ async fn signed(id: &str, secret: &str, bucket: &str, key: &str) -> Request<Stri
         .with_secret_access_key(secret)
         .with_http_connector(tap.clone());
     client.build().unwrap().get_range(&key.into(), 3..5).await.unwrap_err();
-    std::mem::take(&mut *tap.0.lock())
+    let mut request = std::mem::take(&mut *tap.0.lock());
+    request.headers_mut().insert(header::HOST, "store.invalid".parse().unwrap());
+    request
 }
 
 fn access() -> Access {
