@@ -126,3 +126,19 @@ impl Map {
         loads
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The client in `crates/bucket` expects the same numbers.
+    #[test]
+    fn a_keys_first_leader_is_where_a_busy_client_looks() {
+        let founding = Founding { nodes: 5, shards: 15 };
+        let leaders = ["a", "b", "c", "d", "e", "f", "g", "h"].map(|key| {
+            let shard = founding.shard_of(&format!("corvid/{key}"));
+            founding.preferred_leader(shard, &founding.members(shard).voters).unwrap()
+        });
+        assert_eq!(leaders, [5, 3, 3, 4, 3, 5, 5, 2]);
+    }
+}

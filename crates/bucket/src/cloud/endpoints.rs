@@ -2,12 +2,12 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Deref;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Failure;
 
@@ -23,6 +23,8 @@ const SLOW_PENALTY: Duration = Duration::from_secs(5);
 
 /// How many requests at once go to one endpoint before the next is used.
 const SHARE: usize = 4;
+/// With so many under way, and one for every other endpoint, a handle has connections to all anyway.
+const BUSY: usize = 16;
 /// How many of an endpoint's latest failures are remembered by key.
 const FAILURES_KEPT: usize = 64;
 
@@ -30,6 +32,8 @@ const FAILURES_KEPT: usize = 64;
 pub struct Endpoints<T> {
     clients: Vec<T>,
     home: usize,
+    /// What comes before a key in the path of its request.
+    prefix: String,
     health: Mutex<Vec<Health>>,
 }
 
@@ -68,8 +72,13 @@ impl Health {
 impl<T> Endpoints<T> {
     /// `clients` must not be empty. `start` keeps many processes from all beginning with the first.
     pub fn new(clients: Vec<T>, start: u64) -> Self {
-        let health = vec![Health::default(); clients.len()];
-        Self { home: start as usize % clients.len(), health: Mutex::new(health), clients }
+        let (health, prefix) = (Mutex::new(vec![Health::default(); clients.len()]), String::new());
+        Self { home: start as usize % clients.len(), prefix, health, clients }
+    }
+
+    /// For keys that follow `prefix`, which begins with the bucket's name.
+    pub fn under(self, prefix: &str) -> Self {
+        Self { prefix: prefix.to_owned(), ..self }
     }
 
     pub fn all(&self) -> &[T] {
@@ -77,7 +86,7 @@ impl<T> Endpoints<T> {
     }
 
     /// The first of the best endpoints, so that a quiet process keeps one connection and not one to
-    /// each. A busy one spreads out, and a copy of a request goes where its twin is not.
+    /// each. A busy one spreads out by key, and a copy of a request goes where its twin is not.
     pub fn choose(&self, key: &str) -> Visit<'_, T> {
         self.choose_by(key, SHARE)
     }
@@ -92,7 +101,7 @@ impl<T> Endpoints<T> {
         if count == 1 {
             return Visit { endpoints: self, index: 0, key: 0, began: None };
         }
-        let key = BuildHasherDefault::<DefaultHasher>::default().hash_one(key);
+        let key = xxh3_64([&self.prefix, key].concat().as_bytes());
         let (now, mut all) = (Instant::now(), self.health.lock());
         // Repeated refusals are believed, so every other endpoint is asked first, however slow.
         let is_any_left = !all.iter().all(|health| health.has_had(key));
@@ -104,16 +113,30 @@ impl<T> Endpoints<T> {
                 health.failed.filter(|failed| now - *failed < PENALTY),
                 health.was_slow.is_some_and(|was_slow| now - was_slow < SLOW_PENALTY),
                 health.owes(key),
-                health.all_owed / share,
             )
         };
+        let (owner, owed) = (owner(key, count), all.iter().map(|it| it.all_owed).sum::<usize>());
+        let is_owners = share == SHARE
+            && owed >= BUSY.max(count / 2)
+            && all[owner].all_owed < BUSY + 2 * owed / count
+            && trouble(&owner) == Default::default();
         let in_turn = (0..count).map(|step| (self.home + step) % count);
-        let index = in_turn.min_by_key(trouble).unwrap_or_default();
+        let best = || in_turn.min_by_key(|index| (trouble(index), all[*index].all_owed / share));
+        let index = if is_owners { owner } else { best().unwrap_or_default() };
         *all[index].owed.entry(key).or_default() += 1;
         all[index].all_owed += 1;
         all[index].quiet_since.get_or_insert(now);
         Visit { endpoints: self, index, key, began: Some(now) }
     }
+}
+
+/// The endpoint that need not pass on a request for this key, if they are the founders of our own store
+/// in their order (internals/store.md). On any other store it is as good as the rest.
+fn owner(key: Key, count: usize) -> usize {
+    let (shard, copies) = ((key % (3 * count as u64)) as usize, count.min(3));
+    let mut holders = [0, 1, 2].map(|step| (shard + step) % count);
+    holders[..copies].sort_unstable();
+    holders[if count > 3 { shard / count } else { shard % copies }]
 }
 
 /// One request's use of an endpoint.
@@ -198,6 +221,17 @@ mod tests {
         drop(visits);
         let large = ["x", "y", "z"].map(|key| endpoints.choose_idlest(key));
         assert_eq!(large.iter().map(|visit| **visit).collect::<String>(), "bca");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_busy_handle_sends_a_key_to_its_owner_and_a_copy_elsewhere() {
+        let endpoints = Endpoints::new(Vec::from_iter(1..=5), 0).under("corvid/");
+        let _busy = Vec::from_iter((0..BUSY).map(|key| endpoints.choose(&format!("busy/{key}"))));
+        // The store's own test of its leaders has the same numbers.
+        let keys = ["a", "b", "c", "d", "e", "f", "g", "h"];
+        let firsts = keys.map(|key| endpoints.choose(key));
+        assert_eq!(firsts.each_ref().map(|visit| **visit), [5, 3, 3, 4, 3, 5, 5, 2]);
+        assert!(keys.iter().zip(&firsts).all(|(key, first)| *endpoints.choose(key) != **first));
     }
 
     #[tokio::test(start_paused = true)]

@@ -79,10 +79,11 @@ pub fn open(
     let trusts_read_vouchers = settings::take_switch(&mut options, vouchers::TRUST_READS)?;
     let then = &mut then.clone();
     let Clients { first, recipe } = clients::build(url, &mut options, then, &heard, &pool)?;
+    let prefix = format!("{}/{root}", url.host_str().unwrap_or_default());
     Ok(Arc::new(Cloud {
         root,
         destination: destination::of(url, &options, then)?,
-        endpoints: Endpoints::new(first, Env::system().random()),
+        endpoints: Endpoints::new(first, Env::system().random()).under(&prefix),
         in_its_region: OnceLock::new(),
         recipe,
         pool,
