@@ -31,7 +31,7 @@ const FIRST_CUT: f64 = 0.85;
 const CUT: f64 = 0.6;
 /// With each probe it grows by this share, less what the delay has used of its slack.
 const GROWTH: f64 = 0.15;
-/// The same after an experiment that was in vain.
+/// The same until a cut has shown its effect, and after an experiment that was in vain.
 const QUICK_GROWTH: f64 = 1.0;
 /// While no new call waits, a backlog fills only this share of the budget, and gets no slack.
 const BACKLOGS_SHARE: f64 = 0.5;
@@ -40,7 +40,8 @@ const CUTS: u32 = 3;
 const RELIEF: f64 = 0.75;
 /// Callers who have not heard of the budget may keep the traffic up for so long.
 const LONGEST_EXPERIMENT: Duration = Duration::from_millis(2500);
-/// There is no budget any more once it has held back no call for this long.
+/// There is no budget any more once it has held back no call for this long, or for as long as it did so.
+/// One stall of the store would otherwise have every caller ask for its turns for seconds.
 const LIFTED_AFTER: Duration = Duration::from_secs(5);
 
 /// How long a small get takes, and how long the bytes of puts do.
@@ -61,6 +62,7 @@ pub(super) struct Budget {
 struct Limit {
     bytes: f64,
     growth: f64,
+    began: Instant,
     /// When it last held back a call.
     last_reached: Instant,
     /// Whether it has held back a call since the last probe, and whether a new one.
@@ -157,7 +159,7 @@ impl Budget {
         let (is_late_again, is_queue) = (self.late_looks > 1, self.late_looks >= LATE_LOOKS);
         let Some(limit) = &mut self.limit else {
             let bytes = (rate * FIRST_SPAN).max(in_progress as f64);
-            self.limit = (is_late_again && rate >= LEAST_RATE).then(|| Limit::new(bytes, GROWTH));
+            self.limit = (is_late_again && rate >= LEAST_RATE).then(|| Limit::new(bytes, now));
             return;
         };
         if let Some(is_pressing) = limit.held_back.take() {
@@ -166,7 +168,8 @@ impl Budget {
         }
         if !is_late {
             limit.experiment = None;
-            self.limit.take_if(|limit| now - limit.last_reached > LIFTED_AFTER);
+            self.limit
+                .take_if(|it| now - it.last_reached > LIFTED_AFTER.min(it.last_reached - it.began));
         } else if is_queue {
             match limit.cut(rate, lateness, took[0].max(took[1]), in_progress) {
                 None => {}
@@ -174,12 +177,12 @@ impl Budget {
                 Some(Vain { is_unclear: true, .. }) if !is_get_late => {
                     let borne = |at: usize| took[at].div_f64(RELIEF).saturating_sub(SLACK[at]) / 2;
                     self.usual = [0, 1].map(|at| self.usual[at].max(borne(at)));
-                    *limit = Limit::new(LEAST_BYTES, QUICK_GROWTH);
+                    *limit = Limit::new(LEAST_BYTES, limit.began);
                 }
                 Some(Vain { bytes, .. }) => {
                     self.usual = [0, 1].map(|at| self.usual[at].max(took[at]));
                     // To lift it at once would send the whole backlog over the link, if the verdict is wrong.
-                    *limit = Limit::new(bytes, QUICK_GROWTH);
+                    *limit = Limit::new(bytes, limit.began);
                 }
             }
         }
@@ -198,8 +201,9 @@ impl Budget {
 }
 
 impl Limit {
-    fn new(bytes: f64, growth: f64) -> Self {
-        Self { bytes, growth, last_reached: Instant::now(), held_back: None, experiment: None }
+    fn new(bytes: f64, began: Instant) -> Self {
+        let (growth, last_reached) = (QUICK_GROWTH, Instant::now());
+        Self { bytes, growth, began, last_reached, held_back: None, experiment: None }
     }
 
     /// Cuts it again once the last cut has shown its effect, unless cuts have brought no relief.
@@ -207,12 +211,13 @@ impl Limit {
         let (now, bytes) = (Instant::now(), self.bytes);
         let begin = Experiment { began: now, bytes, rate, lateness, cuts: 0, settled: None };
         let experiment = self.experiment.get_or_insert(begin);
-        (experiment.lateness, self.growth) = (experiment.lateness.max(lateness), GROWTH);
+        experiment.lateness = experiment.lateness.max(lateness);
         if experiment.cuts > 0 {
             // A call is let in while any room is left, so the last goes beyond the budget.
             let is_within = in_progress as f64 <= bytes * 1.25;
             experiment.settled = experiment.settled.or(is_within.then_some(now));
             experiment.settled.filter(|since| now - *since >= took)?;
+            self.growth = GROWTH;
         }
         if experiment.cuts >= CUTS {
             let is_deep = rate < experiment.rate / 2.0;

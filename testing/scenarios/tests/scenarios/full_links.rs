@@ -109,6 +109,20 @@ fn a_relay_soon_sends_copies_again_after_one_stall_of_the_store() {
     });
 }
 
+/// A caller that asks for its turn makes two calls for each commit.
+#[test]
+fn callers_soon_stop_asking_for_turns_after_one_stall_of_the_store() {
+    crate::meets_its_limit_on(1..7, async |seed| {
+        let mix = Mix { tables: 1, ..APPENDS };
+        let load = Load::start(World::new(Profile::S3, seed), &["a"], mix).await;
+        load.offer(300.0, SECOND * 3).await;
+        tokio::join!(load.world.freeze(SECOND * 7 / 10), load.offer(300.0, SECOND * 4));
+        let before = load.world.wires.calls.load(Relaxed);
+        load.offer(300.0, SECOND).await;
+        at_most(330, load.world.wires.calls.load(Relaxed) - before, "calls for 300 commits")
+    });
+}
+
 #[derive(Default)]
 struct Reads {
     answered: AtomicU64,
