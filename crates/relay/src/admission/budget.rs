@@ -31,7 +31,7 @@ const FIRST_CUT: f64 = 0.85;
 const CUT: f64 = 0.6;
 /// With each probe it grows by this share, less what the delay has used of its slack.
 const GROWTH: f64 = 0.15;
-/// The same until a cut has shown its effect, and after an experiment that was in vain.
+/// The same after an experiment that was in vain.
 const QUICK_GROWTH: f64 = 1.0;
 /// While no new call waits, a backlog fills only this share of the budget, and gets no slack.
 const BACKLOGS_SHARE: f64 = 0.5;
@@ -159,7 +159,8 @@ impl Budget {
         let (is_late_again, is_queue) = (self.late_looks > 1, self.late_looks >= LATE_LOOKS);
         let Some(limit) = &mut self.limit else {
             let bytes = (rate * FIRST_SPAN).max(in_progress as f64);
-            self.limit = (is_late_again && rate >= LEAST_RATE).then(|| Limit::new(bytes, now));
+            self.limit =
+                (is_late_again && rate >= LEAST_RATE).then(|| Limit::new(bytes, GROWTH, now));
             return;
         };
         if let Some(is_pressing) = limit.held_back.take() {
@@ -177,12 +178,12 @@ impl Budget {
                 Some(Vain { is_unclear: true, .. }) if !is_get_late => {
                     let borne = |at: usize| took[at].div_f64(RELIEF).saturating_sub(SLACK[at]) / 2;
                     self.usual = [0, 1].map(|at| self.usual[at].max(borne(at)));
-                    *limit = Limit::new(LEAST_BYTES, limit.began);
+                    *limit = Limit::new(LEAST_BYTES, QUICK_GROWTH, limit.began);
                 }
                 Some(Vain { bytes, .. }) => {
                     self.usual = [0, 1].map(|at| self.usual[at].max(took[at]));
                     // To lift it at once would send the whole backlog over the link, if the verdict is wrong.
-                    *limit = Limit::new(bytes, limit.began);
+                    *limit = Limit::new(bytes, QUICK_GROWTH, limit.began);
                 }
             }
         }
@@ -201,8 +202,8 @@ impl Budget {
 }
 
 impl Limit {
-    fn new(bytes: f64, began: Instant) -> Self {
-        let (growth, last_reached) = (QUICK_GROWTH, Instant::now());
+    fn new(bytes: f64, growth: f64, began: Instant) -> Self {
+        let last_reached = Instant::now();
         Self { bytes, growth, began, last_reached, held_back: None, experiment: None }
     }
 
@@ -211,13 +212,12 @@ impl Limit {
         let (now, bytes) = (Instant::now(), self.bytes);
         let begin = Experiment { began: now, bytes, rate, lateness, cuts: 0, settled: None };
         let experiment = self.experiment.get_or_insert(begin);
-        experiment.lateness = experiment.lateness.max(lateness);
+        (experiment.lateness, self.growth) = (experiment.lateness.max(lateness), GROWTH);
         if experiment.cuts > 0 {
             // A call is let in while any room is left, so the last goes beyond the budget.
             let is_within = in_progress as f64 <= bytes * 1.25;
             experiment.settled = experiment.settled.or(is_within.then_some(now));
             experiment.settled.filter(|since| now - *since >= took)?;
-            self.growth = GROWTH;
         }
         if experiment.cuts >= CUTS {
             let is_deep = rate < experiment.rate / 2.0;
