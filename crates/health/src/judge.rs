@@ -168,6 +168,8 @@ impl Load {
             add(Cause::RelayStarved, &format!("is starved of CPU for {percent:.0}% of the time"));
         } else if self.is_unreachable {
             add(Cause::RelayUnreachable, "cannot be reached there");
+        } else if self.stands_aside {
+            add(Cause::RelaySlow, "is far slower than its peers, which have taken its logs");
         } else if self.write > SLOW_WRITE {
             add(Cause::RelaySlow, &format!("is slow: a write to the bucket takes {write} ms"));
         } else if self.queue > LONG_QUEUE {

@@ -104,6 +104,8 @@ pub struct Load {
     pub write: Duration,
     /// Whether it seems that others cannot call it.
     pub is_unreachable: bool,
+    /// Whether it has handed its logs to its peers, because it is far slower than they are.
+    pub stands_aside: bool,
 }
 
 /// A report that has been read.

@@ -159,6 +159,12 @@ impl Admission {
         self.0.state.lock().budget.is_light()
     }
 
+    /// The bytes of its calls and answers in a second, over the last second and over the last four.
+    pub fn loads(&self) -> [f64; 2] {
+        let budget = &self.0.state.lock().budget;
+        [budget.rate(0), budget.rate(1)]
+    }
+
     /// Whether even so, many bytes are in progress, and its puts are slow or its commits wait.
     pub fn is_clogged(&self) -> bool {
         let is_slow = self.0.objects.latest_puts() > CLOGGED_PUT || self.queue() > BACKLOG;

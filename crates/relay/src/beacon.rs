@@ -37,7 +37,9 @@ fn key(relay: &Member) -> String {
 impl Relay {
     /// Says that pings are waiting too long to be read.
     pub fn fall_behind(&self) {
-        self.membership.is_behind.notify_waiters();
+        if !self.stands_aside() {
+            self.membership.is_behind.notify_waiters();
+        }
     }
 
     pub(super) async fn keep_beacon(&self) -> Infallible {

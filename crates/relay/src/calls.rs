@@ -122,7 +122,7 @@ impl Relays {
         };
         // That takes calls, and perhaps a connection, which a relay that is slow can do without.
         let in_good_time = match call {
-            Call::Submit { .. } => Some(PING_AFTER),
+            Call::Submit { .. } => Some(PING_AFTER * self.forbearance()),
             Call::Read(read) => read.hold().map(|hold| hold + PING_AFTER),
             _ => None,
         };
@@ -174,7 +174,8 @@ impl Relays {
             if call.is_commit() {
                 contact.asking.lock().note_slow_call();
             }
-            !self.is_suspect(relay) && (silence() < pause / 2 || self.ping(relay).await.is_up)
+            let is_early = began.elapsed() < PING_AFTER * self.forbearance();
+            !self.is_suspect(relay) && (is_early || silence() < pause / 2 || self.ping(relay).await.is_up)
         };
         let mut deadline = began + CALL_TIMEOUT;
         while let Ok(is_up) = timeout_at(deadline, is_alive()).await {

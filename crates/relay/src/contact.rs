@@ -8,6 +8,7 @@ use tokio::time::Instant;
 
 use super::admission::{Asking, LONGEST_ABSENCE, Priority};
 use super::pacer::LONGEST_INTERVAL;
+use super::standing::Mean;
 use super::{Health, LONG_QUEUE};
 
 /// A relay that has not been pinged for this long, beyond the interval that it asked for, may no longer have a queue.
@@ -35,6 +36,8 @@ struct Heard {
     pinged: Option<(Instant, Health)>,
     /// When a slow ping ended, and how long it took.
     slowest_ping: Option<(Instant, Duration)>,
+    /// How long the pings of a relay that watches it take.
+    pings: Mean<16>,
     /// When the first of the gets of its beacon began that have failed since the last that did not.
     unread_beacon: Option<Instant>,
     /// For each [`Priority`], until when it has asked to be sent no more.
@@ -89,6 +92,15 @@ impl Contact {
         if taken > self.slowest_ping() {
             self.heard.lock().slowest_ping = Some((Instant::now(), taken));
         }
+    }
+
+    pub fn note_watch(&self, ping: Duration) {
+        self.heard.lock().pings.note(ping);
+    }
+
+    /// How long its pings have lately taken, if this process is a relay.
+    pub fn usual_ping(&self) -> Duration {
+        self.heard.lock().pings.0
     }
 
     /// The longest that a ping has lately taken.

@@ -29,6 +29,8 @@ const ROSTER_LIFE: Duration = Duration::from_secs(15);
 const EMPTY_ROSTER_LIFE: Duration = Duration::from_secs(3);
 const SUSPECT_ROSTER_LIFE: Duration = Duration::from_secs(1);
 const COPIED_WITHIN: Duration = Duration::from_secs(2);
+const RELAYS_OF_A_CROWD: u32 = 4;
+const MOST_FORBEARANCE: u32 = 3;
 
 /// What this process knows of the relays.
 #[derive(Debug)]
@@ -73,6 +75,8 @@ struct Known {
     /// Until when each is left alone, because it seems to serve the original of this lake.
     shunned: BTreeMap<Member, Instant>,
     career: Career,
+    /// Whether this process is a relay that [stands aside](crate::standing).
+    is_aside: bool,
 }
 
 impl Known {
@@ -86,6 +90,12 @@ impl Known {
     /// Those of them that serve this process's lake.
     fn usable(&self) -> impl Iterator<Item = &Member> {
         self.trusted().filter(|it| self.shunned.get(it).is_none_or(|until| *until < Instant::now()))
+    }
+
+    /// The relay that has this log, which may be `me`.
+    fn owner<'a>(&'a self, log: LogId, me: Option<&'a Member>) -> Option<&'a Member> {
+        let others = self.usable().filter(|it| Some(*it) != me);
+        others.chain(me.filter(|_| !self.is_aside || crate::llx("keep"))).max_by_key(|member| member.score(log))
     }
 }
 
@@ -185,7 +195,7 @@ impl Relays {
         }
         self.refresh_in_background();
         let known = self.known.lock();
-        let owner = known.usable().chain(&self.me).max_by_key(|member| member.score(log))?;
+        let owner = known.owner(log, self.me.as_ref())?;
         (Some(owner) != self.me.as_ref()).then(|| owner.clone())
     }
 
@@ -207,8 +217,27 @@ impl Relays {
 
     /// Whether this process is the relay that has this log.
     pub(super) fn is_owner(&self, log: LogId) -> bool {
+        self.known.lock().owner(log, self.me.as_ref()) == self.me.as_ref()
+    }
+
+    /// The other relays that answer, by their ids.
+    pub(super) fn peers(&self) -> Vec<(u64, Arc<Contact>)> {
         let known = self.known.lock();
-        known.usable().chain(&self.me).max_by_key(|member| member.score(log)) == self.me.as_ref()
+        let peers = known.trusted().filter(|it| Some(*it) != self.me.as_ref());
+        peers.map(|it| (it.id(), known.contacts.get(it).cloned().unwrap_or_default())).collect()
+    }
+
+    pub(super) fn is_aside(&self) -> bool {
+        self.known.lock().is_aside
+    }
+
+    /// Returns whether it stood aside before.
+    pub(super) fn set_aside(&self, is_aside: bool) -> bool {
+        let was_aside = std::mem::replace(&mut self.known.lock().is_aside, is_aside);
+        if was_aside != is_aside {
+            self.changed.notify_waiters();
+        }
+        was_aside
     }
 
     /// However slow the store is: racing a relay would be slower.
@@ -345,6 +374,18 @@ impl Relays {
     /// The relays that were on the roster when it was last read.
     pub(super) fn listed(&self) -> Vec<Member> {
         self.known.lock().roster.relays.clone()
+    }
+
+    /// How many times longer than usual a caller waits before it asks whether a relay lives.
+    ///
+    /// Many relays mean a crowd of callers, whose pings would double the messages of relays that are only
+    /// behind. Such a relay also has many peers to watch it. A caller that has seen one fail is wary.
+    pub(super) fn forbearance(&self) -> u32 {
+        let known = self.known.lock();
+        match self.is_one() || !known.suspects.is_empty() || crate::llx("eager") {
+            true => 1,
+            false => (known.roster.relays.len() as u32 / RELAYS_OF_A_CROWD).clamp(1, MOST_FORBEARANCE),
+        }
     }
 
     /// Those of them that answer.

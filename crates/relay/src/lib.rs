@@ -33,6 +33,7 @@ mod server;
 mod sharing;
 mod site;
 mod staging;
+mod standing;
 mod trials;
 mod warm;
 
@@ -53,7 +54,13 @@ pub use self::room::{Place, Room};
 pub use self::roster::{Member, roster};
 pub use self::route::{Router, Via};
 pub use self::server::Relay;
+pub use self::standing::Pace;
 pub use self::trials::Stall;
+
+pub(crate) fn llx(name: &str) -> bool {
+    static X: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("LLX").unwrap_or_default());
+    X.contains(name)
+}
 
 /// A relay whose calls wait longer than this for it is overloaded.
 const LONG_QUEUE: Duration = Duration::from_millis(250);
@@ -107,6 +114,9 @@ pub struct Health {
     /// Present if it is unwell because these puts have stalled. It names no table.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stall: Option<Stall>,
+    /// What its peers compare themselves with.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pace: Option<Pace>,
 }
 
 /// Why a call got no reply.

@@ -218,7 +218,9 @@ impl Relay {
         let (relays, busiest) = (&self.relays, Mutex::default());
         let ping = async {
             while relays.listed().contains(&peer) {
+                let began = Instant::now();
                 let is_busy = relays.ping(&peer).await.rate >= BUSY_RATE;
+                relays.contact(&peer).note_watch(began.elapsed());
                 let spaced = PING_SPACING * relays.listed().len() as u32;
                 sleep(spaced.max(if is_busy { PING_BUSY_EVERY } else { PING_IDLE_EVERY })).await;
             }

@@ -101,7 +101,7 @@ impl Relay {
     }
 
     pub(crate) fn is_listed(&self) -> bool {
-        self.membership.is_listed.load(Relaxed)
+        self.membership.is_listed.load(Relaxed) && !self.stands_aside()
     }
 
     /// Its answer to a ping, given how long calls are waiting to be served.
@@ -127,6 +127,7 @@ impl Relay {
             queue,
             interval: self.membership.pacer.book(),
             stall: None,
+            pace: *self.standing.pace.lock(),
         }
     }
 
@@ -165,6 +166,7 @@ impl Relay {
             never = self.regulate() => match never {},
             never = self.keep_beacon() => match never {},
             never = self.watch_own_writes() => match never {},
+            never = self.watch_own_pace() => match never {},
             never = self.watch_own_link() => match never {},
             never = self.greet_peers() => match never {},
             never = self.warm_up() => match never {},
@@ -178,7 +180,7 @@ impl Relay {
                 Ok(()) => {}
                 Err(Error::Unavailable(why)) => tracing::warn!(why, "the bucket is out of reach"),
                 Err(error @ Error::AlreadyExists(_)) => return error,
-                Err(error) if !self.is_listed() => return error,
+                Err(error) if !self.membership.is_listed.load(Relaxed) => return error,
                 Err(error) => tracing::error!(%error, "the relay cannot use the bucket"),
             }
             sleep(HEARTBEAT).await;
@@ -206,6 +208,9 @@ impl Relay {
         objects.prepare_to_write().await?;
         let (mut listed, site) = self.read_own_roster().await?;
         self.check_alone_at_address(&listed).await?;
+        if self.stands_aside() {
+            return self.stay_off(listed).await;
+        }
         if !self.membership.record.lock().note(listed.relays.contains(&self.me)) {
             return Ok(());
         }
@@ -242,9 +247,23 @@ impl Relay {
         Ok(())
     }
 
+    /// Keeps itself off the roster, and goes on learning the nonces that callers will show.
+    async fn stay_off(&self, mut listed: Roster) -> Result<()> {
+        let objects = self.writer().objects();
+        self.membership.record.lock().seen = None;
+        self.rights.nonces.renew(&listed.nonces, usize::MAX, objects.env());
+        if listed.relays.contains(&self.me) {
+            listed.relays.retain(|member| *member != self.me);
+            listed.write(objects).await?;
+        }
+        Ok(())
+    }
+
     /// The roster, which is empty if it was copied from another lake, and this lake's site.
     async fn read_own_roster(&self) -> Result<(Roster, Option<Site>)> {
+        let began = Instant::now();
         let listed = self.relays.read_roster().await?;
+        self.standing.gets.lock().note(began.elapsed());
         let site = self.relays.site_to_list(listed.site).await?;
         let is_foreign = listed.site.is_some() && listed.site != site;
         self.relays.set_foreign(is_foreign);

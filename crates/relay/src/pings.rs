@@ -106,6 +106,7 @@ impl Relays {
                 !self.is_suspect(relay) && self.trials.advise(stall).await != Advice::Leave
             }
             Some(_) => {
+                if crate::llx("warm") { contact.is_late.notify_waiters(); }
                 self.outwait_bucket(relay).await != Finding::Outdone
                     || self.ask_health(relay).await == Some(true)
             }
@@ -121,7 +122,7 @@ impl Relays {
         let watches_closely = self.is_one() && rate >= BUSY_RATE && !contact.has_queue();
         let least = match watches_closely {
             true => PING_TIMEOUT.min(LEAST_PING_TIMEOUT + FOR_EACH_REQUEST * rate),
-            false => PING_TIMEOUT,
+            false => LONGEST_PING_TIMEOUT.min(PING_TIMEOUT * self.forbearance().min(if crate::llx("patient") { 2 } else { 1 })),
         };
         let patience = (contact.slowest_ping() * 3).clamp(least, LONGEST_PING_TIMEOUT);
         // A relay asks the bucket early, to save time. Writers are too many for that.

@@ -20,6 +20,7 @@ use super::own_writes::Stalls;
 use super::reads::Reads;
 use super::rights::{CallerKey, Rights};
 use super::staging::Staged;
+use super::standing::Standing;
 use super::{Call, Member, Network, Place, Relays, Reply};
 use crate::{Router, Via};
 
@@ -39,6 +40,7 @@ pub struct Relay {
     pub(crate) relays: Arc<Relays>,
     pub(crate) me: Member,
     pub(crate) membership: Membership,
+    pub(crate) standing: Standing,
     pub(crate) traffic: Traffic,
     pub(crate) stalls: Stalls,
     pub(crate) rights: Arc<Rights>,
@@ -85,6 +87,7 @@ impl Relay {
             relays,
             me,
             membership: Membership::new(),
+            standing: Standing::default(),
             traffic: Traffic::new(),
             intake: Intake::new(),
             closer: Closer::default(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use ledgerline_bucket::testing::Faulty;
+use ledgerline_bucket::testing::{Fault, Faulty};
 use ledgerline_relay::{Health, Member, Network, News, Relay, Unreachable};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -21,6 +21,8 @@ struct Host {
     bucket: Arc<Faulty>,
     heartbeat: JoinHandle<()>,
 }
+
+type Ailment = Arc<dyn Fn() -> Duration + Send + Sync>;
 
 /// As over HTTP.
 const LARGEST_CALL: usize = 64 << 20;
@@ -36,9 +38,12 @@ pub struct Wires {
     extra_delay: Mutex<Duration>,
     /// The same for one relay.
     slowness: Mutex<BTreeMap<String, Duration>>,
+    /// What holds up each call to a relay, and each call of its own.
+    ailments: Mutex<BTreeMap<String, Ailment>>,
     /// What the relays say of their queues.
     pub queue: Mutex<Duration>,
     pub pings: AtomicU64,
+    pub news: AtomicU64,
     pub calls: AtomicU64,
     /// The length of those calls.
     pub bytes: AtomicU64,
@@ -84,6 +89,21 @@ impl Wires {
     /// The same for the calls to one relay.
     pub fn slow_down(&self, address: &str, extra: Duration) {
         self.slowness.lock().insert(address.to_owned(), extra);
+    }
+
+    /// From now on all that the relay sends or is sent, its requests to the bucket too, is held up for
+    /// as long as `delay` says each time.
+    pub fn sicken(&self, address: &str, delay: impl Fn() -> Duration + Send + Sync + 'static) {
+        let delay: Ailment = Arc::new(delay);
+        self.ailments.lock().insert(address.to_owned(), delay.clone());
+        self.bucket(address).script(move |_, _| Some(Fault::Stall(delay())));
+    }
+
+    async fn suffer(&self, address: &str) {
+        let ailment = self.ailments.lock().get(address).cloned();
+        if let Some(delay) = ailment.map(|it| it()).filter(|it| !it.is_zero()) {
+            sleep(delay).await;
+        }
     }
 
     /// From now on the relay answers nothing, and none of its requests reaches the bucket.
@@ -144,6 +164,7 @@ impl Wires {
         let slowness = self.slowness.lock().get(address).copied().unwrap_or_default();
         let delay = Duration::from_millis(1) + *self.extra_delay.lock() + slowness;
         sleep(delay).await;
+        self.suffer(address).await;
         let Some(serving) = relay() else { return std::future::pending().await };
         let reply = serve(serving).await;
         sleep(delay).await;
@@ -164,6 +185,7 @@ impl Network for Wires {
     }
 
     async fn news(&self, to: &Member, known: &News) -> Option<News> {
+        self.news.fetch_add(1, Ordering::Relaxed);
         self.carry(&to.address, async |relay| relay.news(known).await).await?
     }
 
@@ -189,6 +211,32 @@ impl Network for Wires {
             self.exchange(to, call.len(), relay.serve_reader(&call)).await
         };
         self.carry(&to.address, serve).await.ok_or_else(reset)
+    }
+}
+
+/// The network as the relay at this address meets it.
+#[derive(Debug)]
+pub(crate) struct Outlet(pub Arc<Wires>, pub String);
+
+#[async_trait]
+impl Network for Outlet {
+    async fn health(&self, to: &Member) -> Option<Health> {
+        self.0.suffer(&self.1).await;
+        self.0.health(to).await
+    }
+
+    async fn news(&self, to: &Member, known: &News) -> Option<News> {
+        self.0.news(to, known).await
+    }
+
+    async fn call(&self, to: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
+        self.0.suffer(&self.1).await;
+        self.0.call(to, call).await
+    }
+
+    async fn call_as_reader(&self, to: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
+        self.0.suffer(&self.1).await;
+        self.0.call_as_reader(to, call).await
     }
 }
 

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::link::Beyond;
+use crate::wires::Outlet;
 use crate::{Process, Wires};
 
 /// The public settings apply to the processes that are started from then on.
@@ -101,7 +102,8 @@ impl World {
         let bucket = self.way_to(Arc::new(Beyond(self.wires.link(address), self.memory.clone())));
         let me = Member { address: address.to_owned(), public_key: [0; 32] };
         let logs = self.logs(&bucket, self.env());
-        let relay = Arc::new(Relay::new(logs, self.options.clone(), self.wires.clone(), me));
+        let outlet = Arc::new(Outlet(self.wires.clone(), address.to_owned()));
+        let relay = Arc::new(Relay::new(logs, self.options.clone(), outlet, me));
         self.wires.host(address, relay.clone(), bucket);
         while !relay.is_ready() {
             sleep(Duration::from_millis(10)).await;

@@ -124,7 +124,7 @@ impl Budget {
         self.rates = (rates, Instant::now());
     }
 
-    fn rate(&self, memory: usize) -> f64 {
+    pub fn rate(&self, memory: usize) -> f64 {
         let (rates, at) = self.rates;
         rates[memory] * (-at.elapsed().div_duration_f64(MEMORIES[memory])).exp()
     }

@@ -158,6 +158,10 @@ async fn health(State(service): State<Arc<Service>>) -> impl IntoResponse {
         _ if service.relay.has_stalled_puts() => {
             (StatusCode::SERVICE_UNAVAILABLE, "its puts to the bucket hang or fail\n")
         }
+        // A restart would only put it back on the roster.
+        _ if service.relay.stands_aside() => {
+            (StatusCode::OK, "slower than its peers, which have taken its logs\n")
+        }
         (StatusCode::OK, _) if service.relay.is_unreachable() => {
             (StatusCode::SERVICE_UNAVAILABLE, "unreachable at the address that it advertises\n")
         }

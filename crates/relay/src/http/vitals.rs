@@ -33,6 +33,7 @@ impl Vitals {
             // Each is of a single write, which may have been unlucky.
             write: older.write.min(newer.write),
             is_unreachable: relay.is_unreachable(),
+            stands_aside: relay.stands_aside(),
         })
     }
 

@@ -329,7 +329,7 @@ impl Reader {
     async fn find_cut_off(&self, log: TableId, relay: &Member) {
         let is_unsure = || self.state.lock().reaches != Some(true);
         if is_unsure() {
-            stay_awake(FIRST_PING_AFTER).await;
+            stay_awake(FIRST_PING_AFTER * self.relays.forbearance()).await;
             let within = FIRST_PING_TIMEOUT.max(self.objects.usual_read() * 4);
             let overdue = async {
                 stay_awake(within).await;
@@ -365,7 +365,7 @@ impl Reader {
     /// Finds out early if a relay that keeps a read waiting has been given up by its peers.
     async fn doubt(&self, relay: &Member, query: &Query) -> Infallible {
         let sent = Instant::now();
-        sleep(FIRST_PING_AFTER).await;
+        sleep(FIRST_PING_AFTER * self.relays.forbearance()).await;
         // Another relay may give this process its first answer while this call waits.
         while self.state.lock().reaches != Some(true) {
             sleep(FIRST_PING_AFTER).await;

@@ -32,6 +32,7 @@ mod relays;
 mod resizing;
 mod rights;
 mod roster;
+mod sick_relays;
 mod slow_relays;
 mod slow_stores;
 mod staging;
