@@ -357,7 +357,9 @@ impl Relays {
         let mut known = self.known.lock();
         known.suspects.retain(|suspect, _| roster.relays.contains(suspect));
         known.shunned.retain(|relay, _| roster.relays.contains(relay));
-        known.contacts.retain(|relay, _| roster.relays.contains(relay));
+        // The calls that wait for a relay which has been struck go to the next.
+        let gone = known.contacts.extract_if(.., |relay, _| !roster.relays.contains(relay));
+        gone.for_each(|(_, contact)| if !crate::llx("linger") { contact.is_suspect.notify_waiters() });
         (known.read_at, known.is_foreign) = (Some(Instant::now()), false);
         if std::mem::replace(&mut known.roster, roster.clone()).relays != roster.relays {
             self.changed.notify_waiters();

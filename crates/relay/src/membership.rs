@@ -25,6 +25,8 @@ const CUT_OFF_AFTER: Duration = Duration::from_millis(1000);
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// A call for news is answered after this long even if there is none.
 const LONGEST_HOLD: Duration = Duration::from_secs(30);
+/// The news that a relay has come waits about this long, unless one goes meanwhile.
+const GOOD_NEWS_WAITS: Duration = Duration::from_secs(1);
 /// A relay that nobody has reached in this time, not even itself, has advertised a wrong address.
 const REACHED_WITHIN: Duration = Duration::from_secs(10);
 /// So has one that its peers strike so many times within [`STRIKES_COUNT_FOR`], though it is running.
@@ -147,10 +149,24 @@ impl Relay {
     /// None if it is leaving.
     pub async fn news(&self, known: &News) -> Option<News> {
         let well = || self.is_listed().then(|| self.relays.well());
+        if crate::llx("chatty") {
         let changed = self.relays.changed.notified();
         if well().as_ref() == Some(known) {
             let _ = timeout(LONGEST_HOLD, changed).await;
         }
+        return well();
+        }
+        let until = async |is_worth_telling: fn(&News, &News) -> bool| loop {
+            let changed = self.relays.changed.notified();
+            if well().is_none_or(|well| is_worth_telling(&well, known)) {
+                return;
+            }
+            changed.await;
+        };
+        let _ = timeout(LONGEST_HOLD, until(|well, known| well != known)).await;
+        // Every writer is told, so a relay that comes and goes would have them all call each time.
+        let pause = self.writer().objects().env().jitter(GOOD_NEWS_WAITS);
+        let _ = timeout(pause, until(|well, known| !known.0.is_subset(&well.0))).await;
         well()
     }
 

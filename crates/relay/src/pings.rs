@@ -106,7 +106,6 @@ impl Relays {
                 !self.is_suspect(relay) && self.trials.advise(stall).await != Advice::Leave
             }
             Some(_) => {
-                if crate::llx("warm") { contact.is_late.notify_waiters(); }
                 self.outwait_bucket(relay).await != Finding::Outdone
                     || self.ask_health(relay).await == Some(true)
             }

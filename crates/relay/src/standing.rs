@@ -42,6 +42,8 @@ pub struct Pace {
     load: f64,
     /// Whether its calls are served as they come.
     has_room: bool,
+    /// Whether it will soon stand aside, so that its peers should open its busiest logs.
+    pub(crate) is_leaving: bool,
 }
 
 impl Pace {
@@ -54,8 +56,8 @@ impl Pace {
         Some(Self {
             lag: upper_median(paces.clone().map(|it| it.lag))?,
             get: upper_median(paces.clone().map(|it| it.get))?,
-            load: 0.0,
             has_room: !upper_median(paces.map(|it| !it.has_room))?,
+            ..Self::default()
         })
     }
 }
@@ -207,6 +209,7 @@ impl Relay {
                 get: self.standing.gets.lock().0,
                 load,
                 has_room: self.admission.queue() <= LONG_QUEUE,
+                is_leaving: judge.slow_for > SLOW_FOR * 2 / 3 && judge.slow_for < SLOW_FOR,
             };
             *self.standing.pace.lock() = Some(mine);
             let paces =

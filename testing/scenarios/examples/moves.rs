@@ -51,7 +51,7 @@ async fn call(me: Process, tables: Arc<[TableId]>, writes: bool, start: Instant,
     let (mut due, multi) = (start + SECOND.mul_f64(gap * uniform(&env)), setting("multi", 0.1));
     while due < start + SECOND.mul_f64(setting("seconds", 20.0)) {
         sleep_until(due).await;
-        let width = if writes && uniform(&env) < multi { 2 + env.random() % 7 } else { 1 };
+        let width = if writes && uniform(&env) < multi { 2 + env.random() % setting("wide", 7.0) as u64 } else { 1 };
         let mut chosen = Vec::from_iter((0..width).map(|_| pick(&env, tables.len())));
         chosen.sort_unstable();
         chosen.dedup();
@@ -85,6 +85,13 @@ async fn strike(world: &World, hottest: TableId, relays: &Mutex<Vec<Arc<Relay>>>
         }),
         2 => wires.sicken(&victims[0], move || MS * if env.random() % 8 == 0 { 220 } else { 0 }),
         3 => wires.bucket(&victims[0]).script(|_, _| Some(Fault::Stall(MS * 200))),
+        4 => {
+            for delay in (10..=140).step_by(10) {
+                wires.slow_down(&victims[0], MS * delay);
+                sleep(MS * 200).await;
+            }
+            wires.bucket(&victims[0]).script(|_, _| Some(Fault::Stall(MS * 200)));
+        }
         _ => {}
     }
     let gap = SECOND.mul_f64(setting("restart", 0.0));
