@@ -175,7 +175,8 @@ impl Relays {
                 contact.asking.lock().note_slow_call();
             }
             let is_early = began.elapsed() < PING_AFTER * self.forbearance();
-            !self.is_suspect(relay) && (is_early || silence() < pause / 2 || self.ping(relay).await.is_up)
+            !self.is_suspect(relay)
+                && (is_early || silence() < pause / 2 || self.ping(relay).await.is_up)
         };
         let mut deadline = began + CALL_TIMEOUT;
         while let Ok(is_up) = timeout_at(deadline, is_alive()).await {

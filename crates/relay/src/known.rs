@@ -95,7 +95,7 @@ impl Known {
     /// The relay that has this log, which may be `me`.
     fn owner<'a>(&'a self, log: LogId, me: Option<&'a Member>) -> Option<&'a Member> {
         let others = self.usable().filter(|it| Some(*it) != me);
-        others.chain(me.filter(|_| !self.is_aside || crate::llx("keep"))).max_by_key(|member| member.score(log))
+        others.chain(me.filter(|_| !self.is_aside)).max_by_key(|member| member.score(log))
     }
 }
 
@@ -359,7 +359,7 @@ impl Relays {
         known.shunned.retain(|relay, _| roster.relays.contains(relay));
         // The calls that wait for a relay which has been struck go to the next.
         let gone = known.contacts.extract_if(.., |relay, _| !roster.relays.contains(relay));
-        gone.for_each(|(_, contact)| if !crate::llx("linger") { contact.is_suspect.notify_waiters() });
+        gone.for_each(|(_, contact)| contact.is_suspect.notify_waiters());
         (known.read_at, known.is_foreign) = (Some(Instant::now()), false);
         if std::mem::replace(&mut known.roster, roster.clone()).relays != roster.relays {
             self.changed.notify_waiters();
@@ -384,9 +384,11 @@ impl Relays {
     /// behind. Such a relay also has many peers to watch it. A caller that has seen one fail is wary.
     pub(super) fn forbearance(&self) -> u32 {
         let known = self.known.lock();
-        match self.is_one() || !known.suspects.is_empty() || crate::llx("eager") {
+        match self.is_one() || !known.suspects.is_empty() {
             true => 1,
-            false => (known.roster.relays.len() as u32 / RELAYS_OF_A_CROWD).clamp(1, MOST_FORBEARANCE),
+            false => {
+                (known.roster.relays.len() as u32 / RELAYS_OF_A_CROWD).clamp(1, MOST_FORBEARANCE)
+            }
         }
     }
 

@@ -57,11 +57,6 @@ pub use self::server::Relay;
 pub use self::standing::Pace;
 pub use self::trials::Stall;
 
-pub(crate) fn llx(name: &str) -> bool {
-    static X: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("LLX").unwrap_or_default());
-    X.contains(name)
-}
-
 /// A relay whose calls wait longer than this for it is overloaded.
 const LONG_QUEUE: Duration = Duration::from_millis(250);
 

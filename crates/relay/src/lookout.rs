@@ -219,12 +219,8 @@ impl Relay {
         let ping = async {
             while relays.listed().contains(&peer) {
                 let began = Instant::now();
-                let health = relays.ping(&peer).await;
-                let is_busy = health.rate >= BUSY_RATE;
+                let is_busy = relays.ping(&peer).await.rate >= BUSY_RATE;
                 relays.contact(&peer).note_watch(began.elapsed());
-                if health.pace.is_some_and(|it| it.is_leaving) && crate::llx("warm") {
-                    relays.contact(&peer).is_late.notify_waiters();
-                }
                 let spaced = PING_SPACING * relays.listed().len() as u32;
                 sleep(spaced.max(if is_busy { PING_BUSY_EVERY } else { PING_IDLE_EVERY })).await;
             }

@@ -149,13 +149,6 @@ impl Relay {
     /// None if it is leaving.
     pub async fn news(&self, known: &News) -> Option<News> {
         let well = || self.is_listed().then(|| self.relays.well());
-        if crate::llx("chatty") {
-        let changed = self.relays.changed.notified();
-        if well().as_ref() == Some(known) {
-            let _ = timeout(LONGEST_HOLD, changed).await;
-        }
-        return well();
-        }
         let until = async |is_worth_telling: fn(&News, &News) -> bool| loop {
             let changed = self.relays.changed.notified();
             if well().is_none_or(|well| is_worth_telling(&well, known)) {
@@ -224,8 +217,11 @@ impl Relay {
         objects.prepare_to_write().await?;
         let (mut listed, site) = self.read_own_roster().await?;
         self.check_alone_at_address(&listed).await?;
-        if self.stands_aside() {
+        if self.standing.is_too_slow.load(Relaxed) {
             return self.stay_off(listed).await;
+        }
+        if self.relays.set_aside(false) {
+            tracing::info!("the relay takes its logs back");
         }
         if !self.membership.record.lock().note(listed.relays.contains(&self.me)) {
             return Ok(());
@@ -271,6 +267,11 @@ impl Relay {
         if listed.relays.contains(&self.me) {
             listed.relays.retain(|member| *member != self.me);
             listed.write(objects).await?;
+        }
+        // Only now, or it would pass on some of a log's requests while its peers still send it others.
+        if !self.relays.set_aside(true) {
+            let pace = *self.standing.pace.lock();
+            tracing::warn!(?pace, "the relay is far slower than its peers, and stands aside");
         }
         Ok(())
     }

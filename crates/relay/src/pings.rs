@@ -121,7 +121,7 @@ impl Relays {
         let watches_closely = self.is_one() && rate >= BUSY_RATE && !contact.has_queue();
         let least = match watches_closely {
             true => PING_TIMEOUT.min(LEAST_PING_TIMEOUT + FOR_EACH_REQUEST * rate),
-            false => LONGEST_PING_TIMEOUT.min(PING_TIMEOUT * self.forbearance().min(if crate::llx("patient") { 2 } else { 1 })),
+            false => PING_TIMEOUT,
         };
         let patience = (contact.slowest_ping() * 3).clamp(least, LONGEST_PING_TIMEOUT);
         // A relay asks the bucket early, to save time. Writers are too many for that.

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -42,8 +43,6 @@ pub struct Pace {
     load: f64,
     /// Whether its calls are served as they come.
     has_room: bool,
-    /// Whether it will soon stand aside, so that its peers should open its busiest logs.
-    pub(crate) is_leaving: bool,
 }
 
 impl Pace {
@@ -56,8 +55,8 @@ impl Pace {
         Some(Self {
             lag: upper_median(paces.clone().map(|it| it.lag))?,
             get: upper_median(paces.clone().map(|it| it.get))?,
+            load: 0.0,
             has_room: !upper_median(paces.map(|it| !it.has_room))?,
-            ..Self::default()
         })
     }
 }
@@ -83,6 +82,8 @@ impl<const N: u32> Mean<N> {
 pub(crate) struct Standing {
     pub pace: Mutex<Option<Pace>>,
     pub gets: Mutex<Mean<4>>,
+    /// Whether its next heartbeat is to take it off the roster, or keep it off.
+    pub is_too_slow: AtomicBool,
 }
 
 /// The peers that answer, by their ids. One of an older release, or one that is behind, tells no pace.
@@ -209,18 +210,13 @@ impl Relay {
                 get: self.standing.gets.lock().0,
                 load,
                 has_room: self.admission.queue() <= LONG_QUEUE,
-                is_leaving: judge.slow_for > SLOW_FOR * 2 / 3 && judge.slow_for < SLOW_FOR,
             };
             *self.standing.pace.lock() = Some(mine);
             let paces =
                 contacts.iter().map(|(id, it)| (*id, it.last_ping().and_then(|it| it.1.pace)));
-            if self.is_listed() && !crate::llx("stay") || self.stands_aside() {
-                let is_aside = judge.note(span, mine, steady_load, &paces.collect());
-                match (self.relays.set_aside(is_aside), is_aside) {
-                    (false, true) => tracing::warn!(?mine, "the relay is slow, and stands aside"),
-                    (true, false) => tracing::info!("the relay takes its logs back"),
-                    _ => {}
-                }
+            if self.is_listed() || self.stands_aside() {
+                let is_too_slow = judge.note(span, mine, steady_load, &paces.collect());
+                self.standing.is_too_slow.store(is_too_slow, Relaxed);
             }
         }
     }

@@ -188,6 +188,8 @@ impl World {
                 creates: a.creates + b.creates,
                 puts: a.puts + b.puts,
                 lists: a.lists + b.lists,
+                bytes_read: a.bytes_read + b.bytes_read,
+                bytes_written: a.bytes_written + b.bytes_written,
                 ..a
             },
         )

@@ -19,8 +19,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
-use ledgerline_bucket::testing::{Fault, Profile};
 use ledgerline_bucket::Env;
+use ledgerline_bucket::testing::{Fault, Profile};
 use ledgerline_format::{LogId, TableId};
 use ledgerline_kit::{Process, World, definition};
 use ledgerline_log::Target;
@@ -39,7 +39,11 @@ type Waits = Arc<Mutex<BTreeMap<(u64, &'static str), Vec<u64>>>>;
 /// By Zipf's law, with a quarter of the draws on the first.
 fn pick(env: &Env, count: usize) -> usize {
     let draw = uniform(env);
-    if draw < 0.25 { 0 } else { (count as f64).powf(((draw - 0.25) / 0.75).powf(1.5)) as usize % count }
+    if draw < 0.25 {
+        0
+    } else {
+        (count as f64).powf(((draw - 0.25) / 0.75).powf(1.5)) as usize % count
+    }
 }
 
 async fn call(me: Process, tables: Arc<[TableId]>, writes: bool, start: Instant, waits: Waits) {
@@ -51,7 +55,11 @@ async fn call(me: Process, tables: Arc<[TableId]>, writes: bool, start: Instant,
     let (mut due, multi) = (start + SECOND.mul_f64(gap * uniform(&env)), setting("multi", 0.1));
     while due < start + SECOND.mul_f64(setting("seconds", 20.0)) {
         sleep_until(due).await;
-        let width = if writes && uniform(&env) < multi { 2 + env.random() % setting("wide", 7.0) as u64 } else { 1 };
+        let width = if writes && uniform(&env) < multi {
+            2 + env.random() % setting("wide", 7.0) as u64
+        } else {
+            1
+        };
         let mut chosen = Vec::from_iter((0..width).map(|_| pick(&env, tables.len())));
         chosen.sort_unstable();
         chosen.dedup();
@@ -75,7 +83,8 @@ async fn strike(world: &World, hottest: TableId, relays: &Mutex<Vec<Arc<Relay>>>
         let owner = (0..listed.len()).max_by_key(|at| listed[*at].score(log)).unwrap();
         listed[..=owner].rotate_right(1);
     }
-    let victims = Vec::from_iter(listed.into_iter().skip(setting("skip", 0.0) as usize).map(|it| it.address));
+    let victims =
+        Vec::from_iter(listed.into_iter().skip(setting("skip", 0.0) as usize).map(|it| it.address));
     let (wires, began, env) = (&world.wires, Instant::now(), world.env());
     victims.iter().take(setting("lose", 0.0) as usize).for_each(|it| wires.freeze(it));
     wires.delay(MS * (2 + setting("behind", 0.0) as u32));
@@ -106,7 +115,10 @@ async fn strike(world: &World, hottest: TableId, relays: &Mutex<Vec<Arc<Relay>>>
 struct Clock(Instant);
 
 impl tracing_subscriber::fmt::time::FormatTime for Clock {
-    fn format_time(&self, to: &mut tracing_subscriber::fmt::format::Writer<'_>) -> std::fmt::Result {
+    fn format_time(
+        &self,
+        to: &mut tracing_subscriber::fmt::format::Writer<'_>,
+    ) -> std::fmt::Result {
         write!(to, "{:.3}", Instant::now().duration_since(self.0).as_secs_f64())
     }
 }
@@ -115,7 +127,8 @@ impl tracing_subscriber::fmt::time::FormatTime for Clock {
 async fn main() {
     let world = World::new(Profile::S3, setting("seed", 1.0) as u64);
     let founder = world.process(Via::Direct).writer;
-    let create = async |n| founder.create_table(&format!("t{n}"), definition()).await.unwrap().id.table;
+    let create =
+        async |n| founder.create_table(&format!("t{n}"), definition()).await.unwrap().id.table;
     let tables = stream::iter(0..setting("tables", 1000.0) as usize).map(create).buffered(100);
     let tables: Arc<[_]> = tables.collect::<Vec<_>>().await.into();
     founder.close().await;
@@ -128,7 +141,11 @@ async fn main() {
     sleep(SECOND * 2).await;
     let (start, waits) = (Instant::now(), Waits::default());
     let filter = tracing_subscriber::EnvFilter::from_default_env();
-    tracing_subscriber::fmt().with_env_filter(filter).with_ansi(false).with_timer(Clock(start)).init();
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_ansi(false)
+        .with_timer(Clock(start))
+        .init();
     let counts = [(true, setting("writers", 1000.0)), (false, setting("readers", 0.0))];
     let callers = counts.into_iter().flat_map(|(writes, count)| vec![writes; count as usize]);
     let (callers, calls): (Vec<_>, Vec<_>) = (callers.map(|writes| {
@@ -140,7 +157,8 @@ async fn main() {
     for me in &callers {
         let gets = gets.clone();
         me.bucket.script(move |_, key| {
-            let kinds = [key.starts_with("lake/permits"), key.ends_with("/relays"), key.contains("/log")];
+            let kinds =
+                [key.starts_with("lake/permits"), key.ends_with("/relays"), key.contains("/log")];
             gets.lock().iter_mut().zip(kinds).for_each(|(count, is)| *count += u64::from(is));
             None
         });
@@ -150,7 +168,8 @@ async fn main() {
         for second in 1..=setting("seconds", 20.0) as u32 {
             sleep_until(start + SECOND * second).await;
             let [pings, news, calls, reads] =
-                [&wires.pings, &wires.news, &wires.calls, &wires.reads].map(|it| it.swap(0, Relaxed));
+                [&wires.pings, &wires.news, &wires.calls, &wires.reads]
+                    .map(|it| it.swap(0, Relaxed));
             let relays = relays.lock();
             let (mut aborts, mut lost) = (0, 0);
             for stats in relays.iter().map(|it| it.writer().stats()) {
