@@ -139,19 +139,25 @@ impl Relays {
         bytes: Bytes,
         delivery: &Delivery,
     ) -> Option<Reply> {
-        if !delivery.send() {
-            return None;
-        }
-        let reply = match call.is_open_to_all() {
-            true => self.network.call_as_reader(relay, bytes).await,
-            false => self.network.call(relay, bytes).await,
-        };
-        let reply = reply.inspect_err(|error| {
+        // One connection that breaks says little of a relay. One that is dead refuses the next at once.
+        let mut may_repeat = true;
+        let reply = loop {
+            if !delivery.send() {
+                return None;
+            }
+            let reply = match call.is_open_to_all() {
+                true => self.network.call_as_reader(relay, bytes.clone()).await,
+                false => self.network.call(relay, bytes.clone()).await,
+            };
+            let Err(error) = &reply else { break reply };
             tracing::debug!(relay = relay.address, %error, "a call failed");
             if !error.may_have_arrived {
                 delivery.bounced();
             }
-        });
+            if !(error.may_have_arrived && std::mem::take(&mut may_repeat)) {
+                break reply;
+            }
+        };
         let reply = reply.ok().and_then(|bytes| codec::decode(&bytes).ok());
         self.set_suspect(relay, reply.is_none());
         reply

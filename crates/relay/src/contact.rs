@@ -37,7 +37,7 @@ struct Heard {
     /// When a slow ping ended, and how long it took.
     slowest_ping: Option<(Instant, Duration)>,
     /// How long the pings of a relay that watches it take.
-    pings: Mean<16>,
+    pings: Mean<24>,
     /// When the first of the gets of its beacon began that have failed since the last that did not.
     unread_beacon: Option<Instant>,
     /// For each [`Priority`], until when it has asked to be sent no more.

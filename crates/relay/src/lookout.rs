@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -219,7 +220,8 @@ impl Relay {
         let ping = async {
             while relays.listed().contains(&peer) {
                 let began = Instant::now();
-                let is_busy = relays.ping(&peer).await.rate >= BUSY_RATE;
+                let is_busy = relays.ping(&peer).await.rate >= BUSY_RATE
+                    || self.standing.is_in_doubt.load(Relaxed);
                 relays.contact(&peer).note_watch(began.elapsed());
                 let spaced = PING_SPACING * relays.listed().len() as u32;
                 sleep(spaced.max(if is_busy { PING_BUSY_EVERY } else { PING_IDLE_EVERY })).await;

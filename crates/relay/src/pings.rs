@@ -81,7 +81,7 @@ impl Relays {
         let began = Instant::now();
         let answer = tokio::select! {
             biased;
-            answer = self.network.health(relay) => answer,
+            answer = self.ask_twice(relay) => answer,
             finding = self.outwait_ping(relay, contact) => match finding {
                 Finding::Outdone => None,
                 Finding::Behind => {
@@ -97,9 +97,8 @@ impl Relays {
         let is_up = match answer {
             Some(Health { is_up: true, .. }) => {
                 contact.note_reply();
-                if !self.is_suspect(relay) {
-                    contact.note_ping_time(began.elapsed());
-                }
+                // Even a suspect's, or one that has only become slower would be given up again and again.
+                contact.note_ping_time(began.elapsed());
                 true
             }
             Some(Health { stall: Some(stall), .. }) => {
@@ -113,6 +112,14 @@ impl Relays {
         };
         self.set_suspect(relay, !is_up);
         Health { is_up, ..answer.unwrap_or_default() }
+    }
+
+    /// One connection that breaks says little of a relay. One that is dead refuses the next at once.
+    async fn ask_twice(&self, relay: &Member) -> Option<Health> {
+        match self.network.health(relay).await {
+            None if !self.is_suspect(relay) => self.network.health(relay).await,
+            answer => answer,
+        }
     }
 
     /// Ends when a ping that has just been sent is overdue.
@@ -146,7 +153,10 @@ impl Relays {
 
     /// Whether a relay can reach the bucket, unless it is silent.
     pub(super) async fn ask_health(&self, relay: &Member) -> Option<bool> {
-        Some(timeout(BUCKET_TIMEOUT, self.network.health(relay)).await.ok()??.is_up)
+        let began = Instant::now();
+        let health = timeout(BUCKET_TIMEOUT, self.network.health(relay)).await.ok()??;
+        self.contact(relay).note_ping_time(began.elapsed().min(LONGEST_PING_TIMEOUT));
+        Some(health.is_up)
     }
 
     async fn outwait_bucket(&self, relay: &Member) -> Finding {

@@ -82,6 +82,8 @@ impl<const N: u32> Mean<N> {
 pub(crate) struct Standing {
     pub pace: Mutex<Option<Pace>>,
     pub gets: Mutex<Mean<4>>,
+    /// Whether it seems slow, and so pings its peers often to make sure.
+    pub is_in_doubt: AtomicBool,
     /// Whether its next heartbeat is to take it off the roster, or keep it off.
     pub is_too_slow: AtomicBool,
 }
@@ -216,6 +218,8 @@ impl Relay {
                 contacts.iter().map(|(id, it)| (*id, it.last_ping().and_then(|it| it.1.pace)));
             if self.is_listed() || self.stands_aside() {
                 let is_too_slow = judge.note(span, mine, steady_load, &paces.collect());
+                let is_in_doubt = !judge.slow_for.is_zero() && judge.slow_for < SLOW_FOR;
+                self.standing.is_in_doubt.store(is_in_doubt, Relaxed);
                 self.standing.is_too_slow.store(is_too_slow, Relaxed);
             }
         }

@@ -24,6 +24,7 @@ mod order;
 mod outcomes;
 mod overload;
 mod past;
+mod reactions;
 mod read_parts;
 mod receipts;
 mod refusals;
