@@ -103,6 +103,8 @@ struct Judge {
     last_absence: Option<(Duration, Instant)>,
     /// Until when it serves however slow it is, since its peers did no better.
     stays_until: Option<Instant>,
+    /// The most relays that have lately served, and when they last did.
+    most_relays: Option<(usize, Instant)>,
 }
 
 #[derive(Debug)]
@@ -126,7 +128,8 @@ impl Judge {
             }
             return self.aside.is_some();
         };
-        let is_slow = mine.is_slow_beside(&usual);
+        let (is_slow, can_be_spared) =
+            (mine.is_slow_beside(&usual), self.can_spare(peers.len() + 1));
         let well = peers
             .iter()
             .filter_map(|&(id, it)| Some((id, it.filter(|it| !it.is_slow_beside(&usual))?)));
@@ -159,7 +162,11 @@ impl Judge {
                     self.come_back();
                 }
             }
-            None if is_due && usual.has_room && self.stays_until < Some(Instant::now()) => {
+            None if is_due
+                && can_be_spared
+                && usual.has_room
+                && self.stays_until < Some(Instant::now()) =>
+            {
                 let absence = match self.last_absence {
                     Some((last, ended)) if ended.elapsed() < LONGEST_ABSENCE => last * 2,
                     _ => FIRST_ABSENCE,
@@ -177,6 +184,13 @@ impl Judge {
             None => {}
         }
         self.aside.is_some()
+    }
+
+    /// Not once a third are gone, or hosts that fail in turn would leave too few for the load.
+    fn can_spare(&mut self, relays: usize) -> bool {
+        let lately =
+            self.most_relays.filter(|(most, at)| *most > relays && at.elapsed() < LONGEST_ABSENCE);
+        relays * 3 > self.most_relays.insert(lately.unwrap_or((relays, Instant::now()))).0 * 2
     }
 
     fn come_back(&mut self) {

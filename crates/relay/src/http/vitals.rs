@@ -63,7 +63,7 @@ impl Vitals {
 async fn find_dead(relay: &Relay) -> Vec<u64> {
     let mut heard = reports(relay.writer().objects()).await.unwrap_or_default();
     heard.retain(|it| it.report.work.role() == Role::Relay && it.has_just_started());
-    let id_if_dead = async |Heard { report, .. }| {
+    let id_if_dead = |Heard { report, .. }| async move {
         let url = reqwest::Url::parse(&report.name).ok()?;
         let address = format!("{}:{}", url.host_str()?, url.port_or_known_default()?);
         let connection = timeout(CONNECT_WITHIN, TcpStream::connect(address)).await;

@@ -126,6 +126,22 @@ fn a_relay_that_is_sick_every_other_ten_seconds_leaves_once() {
 }
 
 #[test]
+fn relays_that_fall_sick_in_turn_leave_only_until_a_third_are_gone() {
+    crate::meets_its_limit_on(1..5, async |seed| {
+        let load = busy_lake(seed, SECOND * 8).await;
+        let moves = follow_roster(&load.world);
+        for address in &RELAYS[..3] {
+            sicken(&load.world, address, Sickness::FarFromBucket, |_| true);
+            load.offer(30.0, SECOND * 7).await;
+        }
+        match moves.lock()[..] {
+            [("a", _), ("b", _)] => Ok(()),
+            ref moves => Err(format!("{moves:?}")),
+        }
+    });
+}
+
+#[test]
 fn nobody_moves_for_one_pause_or_when_most_relays_or_the_store_are_slow() {
     crate::meets_its_limit_on(0..24, async |seed| {
         let load = busy_lake(seed, SECOND * 25).await;
