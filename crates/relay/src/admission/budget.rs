@@ -40,7 +40,8 @@ const CUTS: u32 = 3;
 const RELIEF: f64 = 0.75;
 /// Callers who have not heard of the budget may keep the traffic up for so long.
 const LONGEST_EXPERIMENT: Duration = Duration::from_millis(2500);
-/// There is no budget any more once it has held back no call for this long.
+/// There is no budget any more once it has held back no call for this long, or for as long as it did so.
+/// One stall of the store would otherwise have every caller ask for its turns for seconds.
 const LIFTED_AFTER: Duration = Duration::from_secs(5);
 
 /// How long a small get takes, and how long the bytes of puts do.
@@ -61,6 +62,7 @@ pub(super) struct Budget {
 struct Limit {
     bytes: f64,
     growth: f64,
+    began: Instant,
     /// When it last held back a call.
     last_reached: Instant,
     /// Whether it has held back a call since the last probe, and whether a new one.
@@ -124,7 +126,7 @@ impl Budget {
         self.rates = (rates, Instant::now());
     }
 
-    fn rate(&self, memory: usize) -> f64 {
+    pub fn rate(&self, memory: usize) -> f64 {
         let (rates, at) = self.rates;
         rates[memory] * (-at.elapsed().div_duration_f64(MEMORIES[memory])).exp()
     }
@@ -157,7 +159,8 @@ impl Budget {
         let (is_late_again, is_queue) = (self.late_looks > 1, self.late_looks >= LATE_LOOKS);
         let Some(limit) = &mut self.limit else {
             let bytes = (rate * FIRST_SPAN).max(in_progress as f64);
-            self.limit = (is_late_again && rate >= LEAST_RATE).then(|| Limit::new(bytes, GROWTH));
+            self.limit =
+                (is_late_again && rate >= LEAST_RATE).then(|| Limit::new(bytes, GROWTH, now));
             return;
         };
         if let Some(is_pressing) = limit.held_back.take() {
@@ -166,7 +169,8 @@ impl Budget {
         }
         if !is_late {
             limit.experiment = None;
-            self.limit.take_if(|limit| now - limit.last_reached > LIFTED_AFTER);
+            self.limit
+                .take_if(|it| now - it.last_reached > LIFTED_AFTER.min(it.last_reached - it.began));
         } else if is_queue {
             match limit.cut(rate, lateness, took[0].max(took[1]), in_progress) {
                 None => {}
@@ -174,12 +178,12 @@ impl Budget {
                 Some(Vain { is_unclear: true, .. }) if !is_get_late => {
                     let borne = |at: usize| took[at].div_f64(RELIEF).saturating_sub(SLACK[at]) / 2;
                     self.usual = [0, 1].map(|at| self.usual[at].max(borne(at)));
-                    *limit = Limit::new(LEAST_BYTES, QUICK_GROWTH);
+                    *limit = Limit::new(LEAST_BYTES, QUICK_GROWTH, limit.began);
                 }
                 Some(Vain { bytes, .. }) => {
                     self.usual = [0, 1].map(|at| self.usual[at].max(took[at]));
                     // To lift it at once would send the whole backlog over the link, if the verdict is wrong.
-                    *limit = Limit::new(bytes, QUICK_GROWTH);
+                    *limit = Limit::new(bytes, QUICK_GROWTH, limit.began);
                 }
             }
         }
@@ -198,8 +202,9 @@ impl Budget {
 }
 
 impl Limit {
-    fn new(bytes: f64, growth: f64) -> Self {
-        Self { bytes, growth, last_reached: Instant::now(), held_back: None, experiment: None }
+    fn new(bytes: f64, growth: f64, began: Instant) -> Self {
+        let last_reached = Instant::now();
+        Self { bytes, growth, began, last_reached, held_back: None, experiment: None }
     }
 
     /// Cuts it again once the last cut has shown its effect, unless cuts have brought no relief.
