@@ -103,7 +103,7 @@ impl Writer {
             // A reader does not found a lake.
             if open.is_empty()
                 || views.is_empty() && Box::pin(self.is_no_lake()).await?
-                || is_to_come(time, self.objects().now_or_later())
+                || is_to_come(time, self.objects().now_by_any_witness())
             {
                 return found;
             }
@@ -121,7 +121,9 @@ impl Writer {
                 continue;
             }
             if !Box::pin(self.close_all(open, time)).await? {
-                return Err(not_yet_past());
+                // It has now read the store's clock, so one wrong reply no longer counts.
+                let is_future = is_to_come(time, self.objects().now_or_later());
+                return if is_future { found } else { Err(not_yet_past()) };
             }
         }
         Err(still_open())

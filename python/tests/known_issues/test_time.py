@@ -4,45 +4,14 @@ import contextlib
 import email.utils
 import os
 import subprocess
-import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 
 import ledgerline as ll
 from conftest import SCHEMA, command, compiled, ids, rows
-from storage.test_clocks import MINUTE, SHIM, run_ahead
+from storage.test_clocks import MINUTE, SHIM
 
 from known_issues import known
-
-__all__ = ["run_ahead"]
-
-
-@known("the first read counts 1, and the second 2")
-def test_a_past_time_stays_the_same_for_a_reader_whose_clock_is_behind(uri, proxy, run_ahead):
-    is_armed, is_held, may_land = (threading.Event() for _ in range(3))
-
-    def hold(method, path, forward):
-        if is_armed.is_set() and method == "PUT" and "/log/" in path and b"PAR1" in forward.body:
-            is_held.set()
-            may_land.wait()
-        return forward()
-
-    table = ll.open(uri, proxy(hold), timeout=280, hedge=False).create_table("t", SCHEMA)
-    table.append(rows(1))
-    is_armed.set()
-    with ThreadPoolExecutor() as pool:
-        append = pool.submit(table.append, rows(2))
-        is_held.wait()
-        time.sleep(1)
-        query = f"SELECT count(*) FROM t TIMESTAMP AS OF '{datetime.now(UTC).isoformat()}'"
-        time.sleep(1)
-        try:
-            first = run_ahead(-10 * MINUTE, uri, "sql", query)
-        finally:
-            may_land.set()
-        append.result()
-    assert run_ahead(-10 * MINUTE, uri, "sql", query) == first
 
 
 def misdated(forward, path, lead):

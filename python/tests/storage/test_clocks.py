@@ -431,6 +431,49 @@ def test_a_stalled_commit_does_not_change_a_time_that_has_been_read(uri):
     assert read_beside_a_stalled_commit(uri, ll.open(uri)) == ([1], [1])
 
 
+@pytest.mark.parametrize("lag", [30, 10 * MINUTE])
+def test_a_past_time_stays_the_same_for_a_reader_whose_clock_is_behind(uri, proxy, run_ahead, lag):
+    is_armed, is_held, may_land = (threading.Event() for _ in range(3))
+
+    def hold(method, path, forward):
+        if is_armed.is_set() and method == "PUT" and "/log/" in path and b"PAR1" in forward.body:
+            is_held.set()
+            may_land.wait()
+        return forward()
+
+    table = ll.open(uri, proxy(hold), timeout=280, hedge=False).create_table("t", SCHEMA)
+    table.append(rows(1))
+    is_armed.set()
+    with ThreadPoolExecutor() as pool:
+        append = pool.submit(table.append, rows(2))
+        is_held.wait()
+        time.sleep(1)
+        query = f"SELECT count(*) FROM t TIMESTAMP AS OF '{datetime.now(UTC).isoformat()}'"
+        time.sleep(1)
+        try:
+            first = run_ahead(-lag, uri, "sql", query)
+        finally:
+            may_land.set()
+        append.result()
+    assert run_ahead(-lag, uri, "sql", query) == first
+
+
+def test_a_time_that_is_to_come_reads_as_the_latest_though_one_reply_is_dated_after_it(uri):
+    def ahead(method, path, forward):
+        status, headers, body = forward()
+        date = email.utils.formatdate(time.time() + 10 * MINUTE, usegmt=True)
+        is_moved = "/probes/" not in path
+        return (
+            status,
+            [(k, date if is_moved and k.lower() == "date" else v) for k, v in headers],
+            body,
+        )
+
+    ll.open(uri).create_table("t", SCHEMA).append(rows(1))
+    with opened_through(uri, ahead) as reader:
+        assert ids(reader.table("t").scan(as_of=datetime.now(UTC) + timedelta(minutes=5))) == [1]
+
+
 def test_a_reader_that_may_not_write_is_refused_an_open_time_until_it_is_closed(uri):
     with ll.open(uri) as lake:
         saved = lake.create_table("t", SCHEMA).append(rows(1)).timestamp

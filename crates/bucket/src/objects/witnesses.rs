@@ -46,6 +46,14 @@ impl Objects {
         witnesses.reading = Some(Reading::new(sent, self.env.now(), date));
     }
 
+    /// A time that may have come, by this process's clocks or by the date on the store's last reply.
+    /// A process that has only read has no other witness against a wall clock that is behind.
+    pub fn now_by_any_witness(&self) -> Time {
+        let reply = self.witnesses.lock().reply;
+        let store = reply.map(|(time, at)| time - ROUNDING + at.elapsed());
+        self.now_or_later().max(store.unwrap_or_default())
+    }
+
     /// The store's clock by the date on the last reply.
     pub(super) fn reading_of_reply(&self) -> Option<Reading> {
         self.witnesses.lock().reading
