@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator, Mapping, Sized
 from functools import partial
 from typing import Any
 
-from . import _convert, _left_out, _maps, _native, _spent
+from . import _convert, _left_out, _maps, _native, _pulled, _spent
 from .errors import CommitUnknownError, IndeterminateError
 
 
@@ -64,7 +64,8 @@ def _streams(
         rows = {name: _spent.listed(values) for name, values in rows.items()}
     if not (_convert.is_reader(rows) if is_part else _convert.has_parts(rows)):
         rows = rows if table is None else _maps.with_entries(rows, table)
-        yield convert(rows)
+        with _pulled.noted_in(call, rows):
+            yield convert(rows)
         return
     for part in rows:
         yield from _streams(call, part, table, needs_all, convert, is_part=True)

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator
 from datetime import datetime, timedelta
 from typing import TYPE_CHECKING, Any, cast
 
-from . import _convert, _native, _sql
+from . import _convert, _native, _pulled, _sql
 from ._convert import Rows
 from ._feed import feed
 from ._interrupts import names_commits
@@ -140,6 +140,7 @@ class Result:
 
             if any(map(_polars.needs_care, self.schema.types)):
                 return self.to_polars().__arrow_c_stream__()
+        _pulled.note(self._source)
         return self._source.stream()
 
 
@@ -208,7 +209,8 @@ class Changes(Result):
         """Saves its named subscriber's place as just past these changes, and all before them.
 
         With a transaction, the place is saved with that one's writes or not at all, and its commit
-        raises `FencedError` if any process is done with these changes already.
+        raises `FencedError` if any process is done with these changes already. If that
+        transaction is not saved, no later changes can be done until these are.
         """
         self._source.done(getattr(transaction, "_handle", cast("Any", transaction)))
 

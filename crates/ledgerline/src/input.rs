@@ -67,6 +67,12 @@ impl Rows {
         &self.origins
     }
 
+    /// The same rows, which come from these versions too.
+    pub fn read_from(self, origins: &Origins) -> Self {
+        self.origins.extend(origins);
+        self
+    }
+
     /// The same rows, which end in an error if they are none and must not be.
     pub(crate) fn for_overwrite(self) -> Self {
         let Self { mut batches, may_be_empty: mut may_end, .. } = self;

@@ -197,6 +197,9 @@ impl Table {
             let (mut draft, since) =
                 (Draft::alone(self), || self.since.or(origins.oldest_of(self)));
             self.minding_the_key(Box::pin(draft.change_by_key(how, rows, since))).await?;
+            if origins.oldest_of(self).is_some() {
+                origins.check_names(self, Box::pin(draft.stager()).await?.shape.definition())?;
+            }
             draft::commit_one(draft).await
         };
         self.or_repeat(rows.write(change).await).await

@@ -28,6 +28,8 @@ use crate::{failed, invalid, long_rows};
 pub struct Answer {
     schema: SchemaRef,
     query: Option<Arc<DataFrame>>,
+    /// The versions of tables that its query's frames were read from.
+    origins: Origins,
     begun: Begun,
     report: Option<RecordBatch>,
     /// Present if the report tells a transaction's caller how many rows a change found.
@@ -38,12 +40,17 @@ pub struct Answer {
 
 impl Answer {
     /// `uuids` says of each column whether its 16-byte parts are UUIDs.
-    pub(crate) fn query(frame: DataFrame, uuids: &[bool]) -> Self {
+    pub(crate) fn query(frame: DataFrame, uuids: &[bool], origins: Origins) -> Self {
         // DataFusion's plans do not always agree with their batches on what may be null.
         let fields = frame.schema().fields().iter().zip(uuids);
         let fields = fields.map(|(it, is_uuid)| if *is_uuid { marked(it) } else { (**it).clone() });
         let fields: Vec<_> = fields.map(|field| field.with_nullable(true)).collect();
-        Self { schema: Schema::new(fields).into(), query: Some(frame.into()), ..Self::nothing() }
+        Self {
+            schema: Schema::new(fields).into(),
+            query: Some(frame.into()),
+            origins,
+            ..Self::nothing()
+        }
     }
 
     pub(crate) fn report<const N: usize>(columns: [(&str, ArrayRef); N]) -> Result<Self> {
@@ -53,7 +60,15 @@ impl Answer {
 
     pub(crate) fn nothing() -> Self {
         let (schema, begun) = (Schema::empty().into(), Begun::default());
-        Self { schema, query: None, begun, report: None, count: None, follows_writes: false }
+        Self {
+            schema,
+            query: None,
+            origins: Origins::default(),
+            begun,
+            report: None,
+            count: None,
+            follows_writes: false,
+        }
     }
 
     pub(crate) fn begun(self, begun: Begun) -> Self {
@@ -87,6 +102,7 @@ impl Answer {
     /// Notes the versions that its query reads, for a write of its rows.
     pub fn note_in(&self, origins: &Origins) -> Result<()> {
         let Some(frame) = &self.query else { return Ok(()) };
+        origins.extend(&self.origins);
         let note = |plan: &LogicalPlan| {
             if let LogicalPlan::TableScan(scan) = plan
                 && let Ok(table) = source_as_provider(&scan.source)

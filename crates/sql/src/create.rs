@@ -101,7 +101,8 @@ impl Create {
                         None => lake.reserve_table(&self.name, &schema, &self.options()).await?,
                     };
                     let shape = Shape::new(to.definition().clone());
-                    to.fill_from(sources, with_distinct_keys(rows.stream(), shape)?).await.map(drop)
+                    let rows = ledgerline::Rows::from(with_distinct_keys(rows.stream(), shape)?);
+                    to.fill_from(sources, rows.read_from(&engine.origins)).await.map(drop)
                 };
                 fill.await
             }

@@ -38,6 +38,8 @@ pub struct Engine {
     /// Holds what `now()` gives, once the engine has a twin.
     clock: OnceLock<ExecutionProps>,
     memory_limit: Option<u64>,
+    /// The versions of tables that its frames were read from.
+    pub origins: ledgerline::Origins,
 }
 
 impl Engine {
@@ -57,6 +59,7 @@ impl Engine {
             context: SessionContext::new_with_state(state),
             clock: OnceLock::new(),
             memory_limit,
+            origins: Default::default(),
         })
     }
 
@@ -122,7 +125,8 @@ impl Engine {
         reading.with_allow_statements(false).verify_plan(&plan).map_err(failed)?;
         let uuids = crate::uuids::columns(&plan);
         let plan = catch_unwind(AssertUnwindSafe(|| settle(plan))).map_err(unwound).flatten();
-        Ok(Answer::query(DataFrame::new(self.state(), plan.map_err(failed)?), &uuids))
+        let frame = DataFrame::new(self.state(), plan.map_err(failed)?);
+        Ok(Answer::query(frame, &uuids, self.origins.clone()))
     }
 
     /// A plan as it will be run.

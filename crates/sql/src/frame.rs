@@ -17,7 +17,7 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
 use futures::{TryStreamExt, stream};
-use ledgerline::{Batches, Result, Rows};
+use ledgerline::{Batches, Origins, Result, Rows};
 use ledgerline_data::{RangeIndex, Spool, extension, slices};
 use ledgerline_expr::language::with_one_nan;
 
@@ -26,17 +26,23 @@ use crate::{failed, invalid, to_datafusion};
 
 /// A copy of some rows, in the types that a table would give them. Cheap to clone.
 #[derive(Clone, Debug)]
-pub struct Frame(pub(crate) Arc<dyn TableProvider>);
+pub struct Frame {
+    pub(crate) rows: Arc<dyn TableProvider>,
+    /// The versions of tables that they were read from.
+    pub(crate) origins: Origins,
+}
 
 impl Frame {
     /// Takes all the rows. To say what the columns of no rows are, give an empty batch.
     ///
     /// Columns and their members are matched by name, and each has the type of the first batch that gives it one.
     pub async fn new(rows: impl Into<Rows>) -> Result<Self> {
-        Self::spooled(rows.into().into(), Spool::default()).await
+        let rows = rows.into();
+        let origins = rows.origins().clone();
+        Ok(Self { rows: Self::spooled(rows.into(), Spool::default()).await?, origins })
     }
 
-    async fn spooled(mut batches: Batches, mut spool: Spool) -> Result<Self> {
+    async fn spooled(mut batches: Batches, mut spool: Spool) -> Result<Arc<dyn TableProvider>> {
         let mut columns = Columns::default();
         while let Some(batch) = batches.try_next().await? {
             columns.note(batch.schema_ref())?;
@@ -49,13 +55,13 @@ impl Frame {
         }
         let (schema, has_spilled) = (columns.schema(), spool.has_spilled());
         let rows = Spooled { schema: schema.clone(), spool };
-        Ok(Self(if has_spilled {
+        Ok(if has_spilled {
             Arc::new(StreamingTable::try_new(schema, vec![Arc::new(rows)]).map_err(failed)?)
         } else {
             // This kind of table tells the planner its size.
             let held = rows.batches().collect::<Result<_>>()?;
             Arc::new(MemTable::try_new(schema, vec![held]).map_err(failed)?)
-        }))
+        })
     }
 }
 
@@ -153,7 +159,7 @@ mod tests {
         ]);
         for room in [0, 20, u64::MAX] {
             let rows = Rows::from(vec![early.clone(), early.clone(), late.clone()]);
-            let Frame(table) = Frame::spooled(rows.into(), Spool::within(room)).await.unwrap();
+            let table = Frame::spooled(rows.into(), Spool::within(room)).await.unwrap();
             for _ in 0..2 {
                 let read = SessionContext::new().read_table(table.clone()).unwrap().collect().await;
                 let read = concat_batches(&table.schema(), &read.unwrap()).unwrap();

@@ -425,9 +425,11 @@ async fn insert(
                 rows,
                 table.view_to_change().await?.shape().clone(),
             )?;
-            table.overwrite(Rows::from(rows).allow_empty(true), None).await?;
+            table
+                .overwrite(Rows::from(rows).allow_empty(true).read_from(&engine.origins), None)
+                .await?;
         }
-        InsertOp::Replace => table.upsert(rows).await?,
+        InsertOp::Replace => table.upsert(Rows::from(rows).read_from(&engine.origins)).await?,
     }
     Ok(count.load(Ordering::Relaxed))
 }

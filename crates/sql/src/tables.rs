@@ -333,8 +333,9 @@ impl Wanted {
         for (name, view) in self.current.iter().zip(views) {
             engine.add(name, Provider(view.clone()))?;
         }
-        for (name, Frame(rows)) in &self.frames {
-            engine.add_shared(name, rows.clone())?;
+        for (name, frame) in &self.frames {
+            engine.add_shared(name, frame.rows.clone())?;
+            engine.origins.extend(&frame.origins);
         }
         for subject in &self.information {
             let rows = Information::new(*subject, lake, self.snapshot.as_ref()).await?;

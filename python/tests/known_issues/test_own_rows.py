@@ -18,25 +18,13 @@ def t(lake):
 
 
 @known("the deleted row 2 is back")
-@pytest.mark.parametrize("way", ["tables", "duckdb"])
-def test_a_scan_that_has_passed_through_a_query_undoes_no_delete(lake, t, way):
-    if way == "tables":
-        read = lake.sql("SELECT * FROM r", tables={"r": t.scan()})
-    else:
-        read = t.scan().to_duckdb(duckdb.connect())
+def test_a_merge_from_a_scan_of_its_table_undoes_no_delete(lake, t):
+    read = t.scan()
     t.delete("id = 2")
     with contextlib.suppress(ll.ConflictError):
-        t.upsert(read)
+        insert = "WHEN NOT MATCHED THEN INSERT VALUES (r.id, r.kg)"
+        lake.sql(f"MERGE INTO t USING r ON t.id = r.id {insert}", tables={"r": read})
     assert values(t, "id") == [1]
-
-
-@known("net is null, and its values are in the new kg")
-def test_an_overwrite_from_a_scan_minds_a_name_that_another_column_has_taken(lake, t):
-    read = t.scan()
-    lake.sql("ALTER TABLE t RENAME COLUMN kg TO net; ALTER TABLE t ADD COLUMN kg BIGINT")
-    with contextlib.suppress(ll.ConflictError, ll.InvalidInputError):
-        t.overwrite(read)
-    assert values(t, "net") == [10, 20]
 
 
 @known("it ends with 21 and 11, which neither order gives")

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use ledgerline_data::Predicate;
-use ledgerline_format::conflict;
+use ledgerline_data::evolve::children;
+use ledgerline_format::{Definition, Field, conflict};
 use parking_lot::Mutex;
 
 use crate::view::filter_of;
@@ -32,6 +33,23 @@ impl Origins {
         views.extend(own);
     }
 
+    /// Notes that some rows come from those versions too.
+    pub fn extend(&self, others: &Self) {
+        let views = others.0.lock().clone();
+        views.iter().for_each(|view| self.note(view));
+    }
+
+    /// Fails if a name has passed to another column since rows were read under it from this table.
+    /// They would be written to that column, and not back to their own.
+    pub(crate) fn check_names(&self, table: &Table, now: &Definition) -> Result<()> {
+        let views = self.0.lock();
+        let mut own = views.iter().filter(|it| is_of(it, table));
+        own.find(|it| has_passed_a_name(&it.definition().fields, &now.fields))
+            .map_or(Ok(()), |it| {
+                Err(Error::conflict(table.name(), it.version(), Reason::ReadChanged))
+            })
+    }
+
     /// The oldest version of this table.
     pub(crate) fn oldest_of(&self, table: &Table) -> Option<Version> {
         self.0.lock().iter().filter(|it| is_of(it, table)).map(TableView::version).min()
@@ -45,6 +63,7 @@ impl Origins {
         range: Option<&Predicate>,
     ) -> Result<()> {
         let Some(oldest) = self.oldest_of(base.table()) else { return Ok(()) };
+        self.check_names(base.table(), base.definition())?;
         let own =
             Vec::from_iter(self.0.lock().iter().filter(|it| is_of(it, base.table())).cloned());
         let newest = own.iter().max_by_key(|it| it.version());
@@ -62,6 +81,14 @@ impl Origins {
         }
         Ok(())
     }
+}
+
+fn has_passed_a_name(old: &[Field], new: &[Field]) -> bool {
+    let mut namesakes =
+        old.iter().filter_map(|old| Some((old, new.iter().find(|it| it.name == old.name)?)));
+    namesakes.any(|(old, new)| {
+        old.id != new.id || has_passed_a_name(&children(&old.kind), &children(&new.kind))
+    })
 }
 
 fn is_of(view: &TableView, table: &Table) -> bool {

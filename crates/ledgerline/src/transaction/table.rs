@@ -142,6 +142,10 @@ impl TransactionTable {
         let origins = &rows.origins.clone();
         let add = |made, kept| async move {
             let mut member = self.member().await?;
+            if origins.oldest_of(&self.table).is_some() {
+                let stager = Box::pin(member.draft.stager()).await?;
+                origins.check_names(&self.table, stager.shape.definition())?;
+            }
             let read = origins.oldest_of(&self.table).filter(|it| !member.draft.has_read_by(*it));
             let terms = Terms { since: self.terms.since.or(read), ..self.terms.clone() };
             member.add(made, &terms, kept).await

@@ -1,0 +1,77 @@
+"""Rows that come lazily from a table undo no commit when they are written back to it."""
+
+import duckdb
+import ledgerline as ll
+import pytest
+
+
+@pytest.fixture
+def t(lake):
+    lake.sql("CREATE TABLE t (id BIGINT PRIMARY KEY, kg BIGINT, box STRUCT<side BIGINT>)")
+    lake.sql("INSERT INTO t VALUES (1, 10, {side: 1}), (2, 20, {side: 2})")
+    return lake.table("t")
+
+
+def values(table, column):
+    return table.scan().to_arrow().sort_by("id")[column].to_pylist()
+
+
+def in_a_transaction(lake, rows):
+    with lake.transaction() as transaction:
+        transaction.table("t").upsert(rows)
+
+
+def statement(text):
+    return lambda lake, rows: lake.sql(f"{text} SELECT * FROM f", tables={"f": rows})
+
+
+QUERIES = {
+    "none": lambda lake, scan: scan,
+    "tables": lambda lake, scan: lake.sql("SELECT * FROM r", tables={"r": scan}),
+    "to_duckdb": lambda lake, scan: scan.to_duckdb(duckdb.connect()).filter("kg > 0"),
+    "duckdb": lambda lake, scan: duckdb.connect().sql("SELECT * FROM scan"),
+}
+WRITES = {
+    "upsert": lambda lake, rows: lake.table("t").upsert(rows),
+    "overwrite": lambda lake, rows: lake.table("t").overwrite(rows),
+    "transaction": in_a_transaction,
+    "insert or replace": statement("INSERT OR REPLACE INTO t"),
+    "insert overwrite": statement("INSERT OVERWRITE t"),
+    "replace": statement("CREATE OR REPLACE TABLE t AS"),
+}
+
+
+@pytest.mark.parametrize("write", WRITES)
+@pytest.mark.parametrize("query", QUERIES)
+def test_a_scan_that_has_passed_through_a_query_undoes_no_delete(lake, t, query, write):
+    read = QUERIES[query](lake, t.scan())
+    t.delete("id = 2")
+    with pytest.raises(ll.ConflictError):
+        WRITES[write](lake, read)
+    WRITES[write](lake, QUERIES[query](lake, t.scan()))
+    assert values(t, "id") == [1]
+
+
+@pytest.mark.parametrize("query", QUERIES)
+def test_neither_other_keys_nor_a_named_version_refuse_it(lake, t, query):
+    read, version = QUERIES[query](lake, t.scan(where="id = 1")), t.version()
+    t.delete("id = 2")
+    t.upsert(read)
+    t.upsert(QUERIES[query](lake, t.scan(version=version)))
+    assert values(t, "id") == [1, 2]
+
+
+@pytest.mark.parametrize("write", ["upsert", "overwrite", "transaction", "insert overwrite"])
+def test_a_write_from_a_scan_minds_a_name_that_another_column_has_taken(lake, t, write):
+    read = t.scan()
+    lake.sql("ALTER TABLE t RENAME COLUMN kg TO net; ALTER TABLE t ADD COLUMN kg BIGINT")
+    with pytest.raises((ll.ConflictError, ll.InvalidInputError)):
+        WRITES[write](lake, read)
+    assert (values(t, "net"), values(t, "kg")) == ([10, 20], [None, None])
+
+
+def test_a_new_column_does_not_refuse_it(lake, t):
+    read = t.scan()
+    lake.sql("ALTER TABLE t ADD COLUMN net BIGINT")
+    t.overwrite(read)
+    assert values(t, "kg") == [10, 20]
