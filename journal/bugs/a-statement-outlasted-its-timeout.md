@@ -6,6 +6,11 @@
 
 **Cause.** A statement that is redone counts its timeout from when it first asks for the table's lock, and looks at it only between rounds. Its commits before that have a timeout each, as do the lock and the commit of its last round.
 
-**Open.** Counting from the start would refuse a large statement whose first run alone takes a timeout, and cutting the last commit short would leave its outcome unknown. Neither was built.
+A later check found a transaction that yields, and took 192 s in the same way.
 
-**Test.** None. The seed passed when it was run again at a load of about 100.
+**Fix.** All the waits of one write share its timeout: each try, and each wait for a lock (`crates/commit/src/waits.rs`). A try for which no time is left is not sent.
+One deadline from the start would refuse a large statement whose passes alone take a timeout, so the passes do not count. Nor does a statement's new start, of which there are three at most.
+
+**Test.** `test_a_commit_that_yields_ends_by_its_timeout`. Without the fix that commit is saved, after more than twice its timeout.
+
+**Cost.** A write whose tries are each slow now fails where it was saved late. Its last try may be cut short, and then has an unknown outcome if it cannot be withdrawn in three seconds.

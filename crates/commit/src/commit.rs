@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::inspect::Checks;
 use crate::send::timed_out;
+use crate::waits::Wait;
 use crate::{Delivery, Inspection, Writer};
 
 pub(crate) const MOST_TABLES: usize = 100;
@@ -282,7 +283,8 @@ impl Writer {
             self.upload_excess(&mut edits).await?;
             self.store_large_sets(&mut edits).await?;
             edits.iter().try_for_each(|edit| check_limits(&edit.action(), edit.basis.as_ref()))?;
-            let deadline = Instant::now() + self.options().timeout;
+            let wait = Wait::begin(self.options().timeout)?;
+            let deadline = wait.deadline;
             // Checking a large set of rows or keys for conflicts would hold up the committer. So the
             // writer checks against the commits so far, and leaves it only those that come meanwhile.
             let mut must_catch_up = edits.iter().any(Edit::has_large_sets);

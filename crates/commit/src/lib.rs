@@ -40,6 +40,7 @@ mod send;
 mod sent;
 mod transaction;
 mod undrop;
+mod waits;
 mod worker;
 mod writer;
 

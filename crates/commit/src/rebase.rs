@@ -10,8 +10,10 @@ use std::time::Duration;
 use futures::future::{BoxFuture, join_all};
 use ledgerline_format::conflict::Reason;
 use ledgerline_format::{Error, LOCK_LEASE, Locking, NotRedone, Result, TableId};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::send::timed_out;
+use crate::waits::{Wait, with_one_timeout};
 use crate::{Saved, Writer, explain};
 
 /// A write's passes end when it has been overtaken this many times in a row.
@@ -58,8 +60,12 @@ pub enum Retry {
 type Tried = Result<Result<Saved>>;
 
 impl Writer {
-    /// Commits a write, with as many tries as it can answer the refusals of.
+    /// Commits a write, with as many tries as it can answer the refusals of. They share one timeout.
     pub async fn commit_rebasing(&self, write: &mut dyn Rebase) -> Result<Saved> {
+        with_one_timeout(self.try_until_saved(write)).await
+    }
+
+    async fn try_until_saved(&self, write: &mut dyn Rebase) -> Result<Saved> {
         let (mut retry, mut rounds) = (Retry::Now, Rounds::default());
         loop {
             let tried = match retry {
@@ -83,7 +89,9 @@ impl Writer {
         let (id, tables) = (self.objects().env().random(), write.tables_to_lock());
         let finish = async {
             for table in &tables {
-                let taken = self.record((*table).into(), Locking::Take.action(id)).await?;
+                let wait = Wait::begin(self.options().timeout)?;
+                let take = self.record((*table).into(), Locking::Take.action(id));
+                let taken = timeout_at(wait.deadline, take).await.map_err(|_| timed_out())??;
                 taken.map_err(|refusal| explain(&table.to_string(), refusal))?;
             }
             let renew = async {
