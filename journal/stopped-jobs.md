@@ -61,10 +61,32 @@ That was one run of an unoptimised build on an overloaded machine, so it shows o
 
 A commit to a table with no stopped job makes no more requests than before.
 
+## A job's other tables
+
+A stage that writes several tables has its place in one, and so has a writer whose name is on one table of its transaction. Nothing in the others named the job. Only the last of these ways was built.
+
+| Option | Why not |
+|---|---|
+| Look at the undone transactions when restoring, and refuse until the job's own table is restored | It costs commits nothing, and covers earlier releases' history. But two jobs that write each other's tables could never be restored, a replace cannot see expired history, and the only way to keep the job's place would be to reset it |
+| Copy the writer's batch to each table | Each copy would judge repeats by itself. A repeat from before the upgrade would be refused, and so would a writer that was reset in its own table |
+| An offset in each table | A move must say where the offset stands, so each new process would read each table first |
+| A new field in a change | Relays and checkpoints of the last release would drop it |
+| **A batch of a second writer, whose sequence means nothing** | |
+
+That *feeder* is a named writer like any other, so the log's rules, the race with a restore and the refusal of a replace needed no change, and 0.4.0 keeps it in its checkpoints. Its sequence is the time, which is nearly always above the last. If it is not, the log calls it a replay, and the writer reads the table and sends the next number. No caller ever sees that replay.
+
+A stop must not end with a `resume` that leaves the job's real place where it was, or `resume` would promise work that nobody does again. So both `resume` and the job itself look for the first commit that the feeder has lost, and ask whether a restore of the job's own table has undone it too.
+
+| Job | Landed before | Lands now |
+|---|---|---|
+| Its transactions, with no restore, or after one that keeps its work | Yes | Yes, with the same requests |
+| After all its tables were restored | Yes | Yes, with no further command |
+| After only another table was restored | Yes, without the undone rows | Not until its own is restored, or `resume --skip`, or `reset_writer` |
+| A replace of another table | Yes, without the job's rows | Not until `reset_writer` |
+
 ## What is left
 
-- A stage that writes several tables has its place in one. A restore or a replace of another does not stop it, since nothing in that table names the stage. So it is for a writer whose name is on one table of its transaction. The remedy is to note the job in every table that it writes, and neither way of doing so has been built.
-  Copying the writer's name to each table would have the repeat of a batch from before the upgrade refused, and would collide with that name's own batches there. A plain offset in each other table, which moves with the job's place, needs no new bytes and looks sound. It costs a read of each such table, and `unsubscribe` and `reset_writer` would have to find and remove it.
+- A restore of the table that holds a job's place does not mind its other tables. If they are not restored too, the job does that work in them twice.
 - A pin does not keep the places of its version. Once that history has expired, the stopped jobs must be reset or skipped.
 - A restore that an older release made is found only while it is retained, and only by a repeat of a batch.
 - A racing upsert still refuses a restore, as before, even if its writer would be stopped.

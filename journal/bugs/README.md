@@ -936,3 +936,9 @@ One that is marked open may be so only in part, and its file says which.
 - [A transaction's upsert from a table undid a correction](a-transactions-upsert-undid-a-correction.md)
 - [An older release lost its check of a view](an-older-release-lost-its-check-of-a-view.md)
 - [A maintainer that took over shards waited for room that it had](a-takeover-of-shards-waited-for-room-that-it-had.md)
+- [A job went on after a restore or a replace of a table that did not hold its place](a-job-went-on-without-its-other-table.md)
+- [A stage that went on after a failed commit skipped that batch](a-stage-passed-a-failed-batch.md)
+- [A stage that had begun again skipped the rows that a restore undid](a-stage-that-began-again-skipped-undone-rows.md)
+- [A scan that had passed through a query undid others' writes](a-scan-lost-its-version-in-a-query.md)
+- [An overwrite from a scan put its values in another column](a-scan-was-written-to-another-column.md)
+- [A past time changed for a reader whose clock was behind](a-slow-reader-left-a-past-time-open.md)

@@ -9,6 +9,6 @@
 **Fix.** A subscriber with no place at the target takes that of its name there. `resume` lowers any record that is past the place, unless it has only passed commits that change no row.
 The stage still skips rows if the name has saved nothing since it began again, or if the restore goes back before its first work.
 
-**Test.** `test_a_stage_goes_back_past_the_start_that_its_record_has`. What is left is `test_a_stage_that_has_a_later_start_skips_no_undone_row`, an expected failure.
+**Test.** `test_a_stage_goes_back_past_the_start_that_its_record_has`. [A later fix](a-stage-that-began-again-skipped-undone-rows.md) has the stage that has no earlier place.
 
 **Cost.** None.

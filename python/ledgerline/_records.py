@@ -109,10 +109,11 @@ class WriterState:
 class StoppedJob:
     """A job whose work a restore has undone. It saves no later work until it is resumed."""
 
-    kind: Literal["writer", "offset", "subscriber"]
+    kind: Literal["writer", "offset", "subscriber", "feeder"]
+    """A feeder is a writer or a subscriber whose place lies in another table."""
     name: str
     source: str | None
-    """An offset's source, or the id of the table that a subscriber follows."""
+    """An offset's source, the id of the table that a subscriber follows, or of a feeder's own."""
     reached: int | None
     """The batch, the offset or the followed table's version that it had reached."""
     goes_back_to: int | None

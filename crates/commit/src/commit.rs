@@ -15,6 +15,7 @@ use ledgerline_log::check_name;
 use ledgerline_manifest::detach_large_sets;
 use tokio::time::{Instant, timeout};
 
+use crate::feeder::Feeding;
 use crate::inspect::Checks;
 use crate::send::timed_out;
 use crate::waits::Wait;
@@ -289,12 +290,14 @@ impl Writer {
             // writer checks against the commits so far, and leaves it only those that come meanwhile.
             let mut must_catch_up = edits.iter().any(Edit::has_large_sets);
             let (mut takes_a_turn, mut was_behind) = (false, false);
+            let mut feeding = Feeding::new(&edits, self.objects().now());
             loop {
                 if must_catch_up {
                     try_join_all(edits.iter_mut().map(|edit| self.catch_up(edit))).await?;
                 }
                 let checks = Checks { rows: inspection, takes_a_turn };
-                let (id, ending) = self.send(&edits, naming.clone(), checks, deadline).await?;
+                let (id, ending) =
+                    self.send(&feeding.add_to(&edits), naming.clone(), checks, deadline).await?;
                 match ending {
                     Ending::Saved(marks) => {
                         marks.iter().for_each(|mark| self.logs().observed().note(mark.time));
@@ -306,6 +309,9 @@ impl Writer {
                         takes_a_turn |=
                             edits.len() == 1 && (was_behind || edits[0].basis.is_none());
                         (must_catch_up, was_behind) = (true, true);
+                    }
+                    Ending::Refused(index, refusal) if feeding.has_caused(index, &refusal) => {
+                        Box::pin(feeding.catch_up(self, index, &edits[index])).await?;
                     }
                     Ending::Refused(index, refusal) => {
                         return self.refused(&edits, index, refusal).await;

@@ -5,6 +5,7 @@
 //! a repeat may fail before any table can say so, since the lake has changed. Its caller must not hear
 //! that error, or it would take the write for unsaved. So every such error passes through here.
 
+use std::cmp::Ordering;
 use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use ledgerline_format::{
 };
 use ledgerline_log::{Head, Log, trimmed};
 
-use crate::{Edit, Saved, Writer, explain};
+use crate::{Edit, Feeder, Saved, Writer, explain};
 
 impl Edit {
     /// Stands for a write that could not be made. A log knows a repeat by its token alone.
@@ -122,13 +123,20 @@ impl Writer {
             let refusal = |version, reason| explain(&edit.name, Refusal::Conflict(version, reason));
             let (request, mark) = match find_batch(&log, &head, token, &edit.name).await? {
                 Some(found) if !is_shut_out => found,
-                // A later instance may have given this number to other rows.
                 Some(found) if is_own(&log, &head, token, found.1).await? => found,
                 _ if is_shut_out => return Err(refusal(state.mark.version, Reason::Epoch)),
                 _ => return Err(refusal(last.version, Reason::Sequence)),
             };
             let id = CommitId::new(edit.table, request);
-            Ok(Saved { id, marks: self.sibling_marks(edits, id, mark).await?, replayed: true })
+            let marks = self.sibling_marks(edits, id, mark).await?;
+            let feeder = &Feeder { home: edit.table, name: token.name.clone() };
+            let fed =
+                edits.iter().zip(&marks).filter(|it| it.0.change.is_some() && !it.0.is_named());
+            try_join_all(Vec::from_iter(
+                fed.map(|(it, at)| self.check_fed(it, feeder, at.version)),
+            ))
+            .await?;
+            Ok(Saved { id, marks, replayed: true })
         };
         search.await.map_err(|error| match error {
             Error::Expired(_) => Error::AlreadyExists(format!(
@@ -138,6 +146,17 @@ impl Writer {
             )),
             error => error,
         })
+    }
+
+    /// Fails if a restore has undone the version that a repeated batch made in another of its tables.
+    async fn check_fed(&self, edit: &Edit, feeder: &Feeder, version: Version) -> Result<()> {
+        let log = self.logs().log(edit.table);
+        let head = self.logs().settled(&log).await?;
+        let undone = undone_after(&log, &head, version, Some(&feeder.writer())).await?;
+        match undone.iter().any(|span| span.contains(&version)) {
+            true => Err(batch_undone(&edit.name, &feeder.name)),
+            false => Ok(()),
+        }
     }
 
     /// A replay saves nothing, so a new batch in another of its tables must not pass for saved.
@@ -180,13 +199,7 @@ async fn find_batch(
     let since = last.map_or(stream.reset_at, |(_, mark)| mark.version);
     let undone = undone_after(log, head, since, Some(&token.name)).await?;
     let stands = |version: Version| !undone.iter().any(|span| span.contains(&version));
-    let gone = || {
-        Error::InvalidInput(format!(
-            "a restore of {table:?} has undone this batch of the writer {:?}, which has gone on \
-             without it. To save its rows again, send them as a new batch, or reset the writer",
-            token.name
-        ))
-    };
+    let gone = || batch_undone(table, &token.name);
     match (last, stream.request) {
         (Some((_, mark)), Some(request)) if stands(mark.version) => {
             return Ok(Some((request, mark)));
@@ -216,6 +229,13 @@ async fn find_batch(
     }
 }
 
+fn batch_undone(table: &str, writer: &str) -> Error {
+    Error::InvalidInput(format!(
+        "a restore of {table:?} has undone this batch of the writer {writer:?}, which has gone on \
+         without it. To save its rows again, send them as a new batch, or reset the writer"
+    ))
+}
+
 /// The versions from `since` on that retained restores have undone, for this writer or for one that
 /// they did not stop. An older release's restore does not say which appends outlived it.
 pub async fn undone_after(
@@ -242,15 +262,35 @@ pub async fn undone_after(
     Ok(spans)
 }
 
-/// Whether a commit of this writer was made by no later instance. Its last may have expired.
+/// Whether an instance that is shut out may take a commit of its writer for its own batch.
+///
+/// A later instance may have given the number to other rows. So may this one, if it claimed the name
+/// while a restore had undone an earlier instance's batch.
 async fn is_own(log: &Arc<Log>, head: &Head, token: &Token, mark: Mark) -> Result<bool> {
     let stream = head.state.table.streams.get(&token.name).copied().unwrap_or_default();
-    if let Some(epoch) = stream.saved_by.filter(|_| stream.saved == Some((token.sequence, mark))) {
-        return Ok(epoch <= token.epoch);
+    // Its last commit may have expired.
+    let mut epoch = stream.saved_by.filter(|_| stream.saved == Some((token.sequence, mark)));
+    if epoch.is_none() {
+        let commits = log.commits(head, mark.version..=mark.version).try_concat().await?;
+        epoch = commits.first().and_then(|it| it.change.token.as_ref()).map(|it| it.epoch);
     }
-    let commits = log.commits(head, mark.version..=mark.version).try_concat().await?;
-    let theirs = commits.first().and_then(|commit| commit.change.token.as_ref());
-    Ok(theirs.is_none_or(|theirs| theirs.epoch <= token.epoch))
+    match epoch.map(|epoch| epoch.cmp(&token.epoch)) {
+        Some(Ordering::Less) => Ok(!was_ever_undone(log, head, mark.version).await?),
+        order => Ok(order != Some(Ordering::Greater)),
+    }
+}
+
+/// Whether a retained restore went back before this version, even if a later one has undone that.
+async fn was_ever_undone(log: &Arc<Log>, head: &Head, version: Version) -> Result<bool> {
+    let later = head.state.table.restores.range(version.max(head.state.fence.oldest) + 1..);
+    for restore in Vec::from_iter(later.copied()) {
+        let commits = log.commits(head, restore..=restore).try_concat().await?;
+        let operation = commits.first().map(|it| it.change.operation);
+        if matches!(operation, Some(Operation::Restore(target)) if target < version) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// A version from which to look for a writer's batch, and whether it cannot lie any earlier.

@@ -5,7 +5,7 @@ use std::slice;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
-use ledgerline_commit::undone_after;
+use ledgerline_commit::{Feeder, undone_after};
 use ledgerline_data::Weighed;
 use ledgerline_format::note::{Author, Note};
 use ledgerline_format::{Change, Digest};
@@ -75,7 +75,7 @@ impl HistoryEntry {
             rows_added,
             bytes_added: commit.bytes_added,
             rows_deleted,
-            writer: commit.token,
+            writer: commit.token.filter(|it| Feeder::parse(&it.name).is_none()),
             tables: commit.tables.to_vec(),
             user: user.map(str::to_owned),
             host: host.map(str::to_owned),

@@ -65,6 +65,7 @@ mod sql_views;
 mod stage;
 mod statement;
 mod stopped;
+mod stopped_stages;
 mod stored_rows;
 mod subscribe;
 mod table;

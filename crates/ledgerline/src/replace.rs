@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use futures::future::BoxFuture;
+use ledgerline_commit::Feeder;
 use ledgerline_data::replace;
 use ledgerline_format::feature::REPLACE;
 use ledgerline_format::subscriber::WRITER;
@@ -90,8 +91,10 @@ impl Table {
     /// Fails while a writer or a subscriber has saved how far it has got.
     pub(crate) async fn require_no_places(&self) -> Result<()> {
         let Places { writers, subscribers, feeders } = self.head().await?.state.table.held_places();
+        let plain = |writer: String| Feeder::parse(&writer).map_or(writer, |it| it.name);
+        let writers = writers.into_iter().map(plain).collect();
         let remedies = [
-            (writers, "reset the writers", "with reset_writer"),
+            (writers, "reset the writers", "with this table's reset_writer"),
             (subscribers, "unsubscribe", "from it"),
             (feeders, "unsubscribe", "from the tables whose changes they write to it"),
         ];
@@ -113,9 +116,23 @@ impl Table {
     /// Forgets a named writer's last batch and its offsets, so that it may begin again.
     ///
     /// Its batches are then saved even if they were before. An instance that has
-    /// [claimed](Self::claim_writer) the name is shut out.
+    /// [claimed](Self::claim_writer) the name is shut out. It also forgets that a job of this name,
+    /// whose place lies in another table, has written to this one.
     pub async fn reset_writer(&self, name: &str) -> Result<Commit> {
         writers::check_name(name)?;
+        let state = &self.head().await?.state.table;
+        let is_its = |writer: &String| Feeder::parse(writer).is_some_and(|it| it.name == name);
+        let is_own = state.streams.contains_key(name) || state.offsets.contains_key(name);
+        let mut writers =
+            Vec::from_iter(state.streams.keys().filter(|it| is_its(it)).map(|it| &**it));
+        let last = if is_own { name } else { writers.pop().unwrap_or(name) };
+        for writer in writers {
+            self.reset(writer).await?;
+        }
+        self.reset(last).await
+    }
+
+    async fn reset(&self, name: &str) -> Result<Commit> {
         let state = &self.head().await?.state.table;
         let (held, definition) = (state.offsets.get(name), state.definition.as_deref());
         let is_known = name != WRITER && (held.is_some() || state.streams.contains_key(name));

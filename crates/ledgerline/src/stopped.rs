@@ -3,6 +3,7 @@
 use std::fmt;
 
 use futures::{StreamExt, TryStreamExt};
+use ledgerline_commit::{Feeder, Work};
 use ledgerline_format::feature::STOPPED_JOBS;
 use ledgerline_format::stopped::{Job, Progress, Undoing};
 use ledgerline_format::{Basis, Change, Table as Places};
@@ -14,11 +15,11 @@ use crate::{Error, Operation, Result, Resume, Table, Version};
 /// A job whose work a restore has undone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct StoppedJob {
-    /// `writer`, `offset` or `subscriber`.
+    /// `writer`, `offset`, `subscriber`, or `feeder` for a job whose place lies in another table.
     pub kind: &'static str,
     /// The writer's or the subscriber's.
     pub name: String,
-    /// An offset's source, or the id of the table that a subscriber follows.
+    /// An offset's source, the id of the table that a subscriber follows, or that of a feeder's own.
     pub source: Option<String>,
     /// The batch, the offset or the followed table's version that it had reached.
     pub reached: Option<u64>,
@@ -30,13 +31,17 @@ pub struct StoppedJob {
 
 impl StoppedJob {
     pub(crate) fn new(places: &Places, job: &Job, then: Progress) -> Self {
+        let is_known = !matches!(then, Progress::Unknown);
+        if let Some(Feeder { home, name }) = feeder(job) {
+            let (kind, source) = ("feeder", Some(home.to_string()));
+            return Self { kind, name, source, reached: None, goes_back_to: None, is_known };
+        }
         let (kind, name, source) = match job.clone() {
             Job::Writer(name) => ("writer", name, None),
             Job::Source(name, source) => ("offset", name, Some(source)),
             Job::Subscriber(key) => ("subscriber", key.name, Some(key.table.to_string())),
         };
-        let (reached, is_known) =
-            (places.progress(job).number(), !matches!(then, Progress::Unknown));
+        let reached = places.progress(job).number();
         Self { kind, name, source, reached, goes_back_to: then.number(), is_known }
     }
 
@@ -45,10 +50,21 @@ impl StoppedJob {
     }
 }
 
+fn feeder(job: &Job) -> Option<Feeder> {
+    if let Job::Writer(name) = job { Feeder::parse(name) } else { None }
+}
+
 impl fmt::Display for StoppedJob {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (who, unit) = match (self.kind, &self.source) {
             ("offset", Some(source)) => (format!("writer {} in {source}", self.name), "offset"),
+            ("feeder", Some(home)) => {
+                return write!(
+                    f,
+                    "job {}: its place is in the table with the id {home}",
+                    self.name
+                );
+            }
             ("writer", _) => (format!("writer {}", self.name), "batch"),
             _ => (format!("subscriber {}", self.name), "version"),
         };
@@ -68,13 +84,24 @@ impl Table {
     /// Lets all the stopped jobs go on, with one commit, and gives those that it has resumed.
     ///
     /// With [`Resume::Redo`] an instance that has [claimed](Self::claim_writer) its name is shut out,
-    /// so that it starts again from the earlier batch. It conflicts with a restore that races it.
+    /// so that it starts again from the earlier batch. A job whose place lies in another table must
+    /// have been taken back there, by a restore. It conflicts with a restore that races it.
     pub async fn resume_jobs(&self, how: Resume) -> Result<Vec<StoppedJob>> {
-        let places = &self.head().await?.state.table;
+        let head = self.head().await?;
+        let places = &head.state.table;
         let mut jobs = StoppedJob::all_in(places);
         jobs.retain(|job| job.is_known || how == Resume::Skip);
         if jobs.is_empty() {
             return Ok(jobs);
+        }
+        for (job, then) in places.stopped.iter().filter(|_| how == Resume::Redo) {
+            if let Some(feeder) = feeder(job).filter(|_| !matches!(then, Progress::Unknown))
+                && let work =
+                    self.lake.writer().undone_work(self.id, self.name(), &head, &feeder, *then)
+                && let Work::Stands(error) = Box::pin(work).await?
+            {
+                return Err(error);
+            }
         }
         // The records go first, while their subscribers are still stopped.
         for (job, then) in places.stopped.iter().filter(|_| how == Resume::Redo) {
@@ -104,6 +131,7 @@ impl Table {
         let (now, then) = futures::try_join!(self.places_at(&head, seen), then)?;
         let mut undoing = Undoing::new(now, target, then.as_ref());
         self.token.iter().for_each(|own| undoing.spare(&Job::Writer(own.name.clone())));
+        Box::pin(self.require_stages_to_go_back(&head, target, &undoing)).await?;
         Ok(undoing)
     }
 

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use ledgerline_cleanup::steps::queued;
+use ledgerline_commit::Feeder;
 use ledgerline_format::{
     Action, Answer, Change, Commit, DataFile, Filter, Record, Result, Root, Segment, State, TableId,
 };
@@ -32,7 +33,9 @@ impl Gap {
         let mut streams = self.before.table.streams.clone();
         let saved = commits.iter().map(|it| (&*it.change, Some(it.mark)));
         for (change, mark) in saved.chain(queued(&state).map(|it| (it, None))) {
-            let Some(token) = &change.token else { continue };
+            // A feeder's sequences have gaps, and none of its batches passes for a repeat.
+            let own = change.token.as_ref().filter(|it| Feeder::parse(&it.name).is_none());
+            let Some(token) = own else { continue };
             let stream = streams.entry(token.name.clone()).or_default();
             let next = stream.saved.map_or(0, |(sequence, _)| sequence.saturating_add(1));
             if next < token.sequence {

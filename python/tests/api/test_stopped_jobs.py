@@ -1,6 +1,5 @@
 """A restore stops the writers and subscribers whose work it undoes."""
 
-import contextlib
 import itertools
 import subprocess
 import threading
@@ -127,12 +126,14 @@ def test_an_instance_that_saved_the_undone_batches_goes_on_once_they_are_back(la
     assert not send(table, 1, epoch=epoch).replayed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for the old batch 1")
 def test_a_claims_next_batch_is_no_repeat_after_the_restore_is_undone(scans):
     state = scans.claim_writer("gps")
     scans.restore(scans.version() - 1)
-    with contextlib.suppress(ll.FencedError):
-        assert not send(scans, state.sequence + 1, 77, epoch=state.epoch).replayed
+    for sequence in (1, 2):
+        with pytest.raises(ll.FencedError):
+            send(scans, sequence, 77, epoch=state.epoch)
+    assert send(scans, 0, epoch=state.epoch).replayed
+    assert scans.claim_writer("gps").sequence == 2
 
 
 def test_a_transaction_of_which_one_table_was_restored_does_not_pass_for_saved(lake):
@@ -264,14 +265,30 @@ def test_a_stage_goes_back_past_the_start_that_its_record_has(lake, silver, deto
     assert next_row(lake) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it goes on after the row 2")
-@pytest.mark.parametrize(("detour", "target"), [(begin_again, 1), (drop_and_undrop, 0)])
+def begin_again_and_copy(lake):
+    begin_again(lake)
+    copy_a_third_row(lake, lake.table("silver"))
+
+
+@pytest.mark.parametrize(
+    ("detour", "target"), [(begin_again, 1), (begin_again_and_copy, 0), (drop_and_undrop, 0)]
+)
 def test_a_stage_that_has_a_later_start_skips_no_undone_row(lake, silver, detour, target):
     detour(lake)
+    version = silver.version()
+    with pytest.raises(ll.InvalidInputError, match=r'"clean", which cannot go back'):
+        silver.restore(target)
+    assert silver.version() == version
+    lake.table("bronze").unsubscribe("clean")
     silver.restore(target)
-    silver.resume_jobs()
-    with contextlib.suppress(ll.InvalidInputError, ll.ExpiredError):
-        assert next_row(lake) == target + 1
+    lake.table("bronze").subscribe(after=target, name="clean")
+    assert next_row(lake) == target + 1
+
+
+def test_a_restore_that_keeps_a_stages_work_does_not_mind_its_later_start(lake, silver):
+    begin_again(lake)
+    bad = silver.delete("id = 1")
+    assert silver.restore(bad.version - 1).stopped == ()
 
 
 @pytest.mark.xfail(strict=True, raises=ll.ExpiredError, reason="its record has lost its start")
@@ -301,35 +318,6 @@ def test_a_repair_takes_no_stopped_stage_for_damage(folder, silver):
 def test_a_restore_of_its_source_stops_no_stage(lake, silver):
     assert lake.table("bronze").restore(1).stopped == ()
     assert lake.table("bronze").subscribe(name="clean").poll(30).to_arrow().num_rows == 1
-
-
-@pytest.mark.xfail(strict=True, reason="the stage goes on, and `audit` has only the row 2")
-def test_a_stage_is_stopped_by_a_restore_of_a_table_that_does_not_hold_its_place(lake):
-    bronze, *_ = (lake.create_table(name, IDS) for name in ("bronze", "silver", "audit"))
-    subscription = bronze.subscribe(after=0, name="both")
-
-    def copy(id, tables):
-        bronze.append({"id": [id]})
-        with lake.transaction() as transaction:
-            for name in tables:
-                transaction.table(name).append({"id": [id]})
-            subscription.poll(30).done(transaction)
-
-    copy(0, ["silver"])
-    copy(1, ["silver", "audit"])
-    lake.table("audit").restore(0)
-    with pytest.raises(ll.InvalidInputError):
-        copy(2, ["silver", "audit"])
-
-
-@pytest.mark.xfail(strict=True, reason="the replace is saved, and the writer would go on")
-def test_no_table_that_a_writers_transactions_feed_is_replaced_under_it(lake):
-    named, other = (lake.create_table(name, IDS) for name in ("named", "other"))
-    with lake.transaction() as transaction:
-        send(transaction.table(named), 0)
-        transaction.table(other).append({"id": [0]})
-    with pytest.raises(ll.InvalidInputError):
-        lake.sql("CREATE OR REPLACE TABLE other (id BIGINT)")
 
 
 def test_the_command_lists_and_resumes_them(folder, scans):

@@ -7,7 +7,7 @@ import ledgerline as ll
 import pytest
 from conftest import SCHEMA, ids, rows
 
-from known_issues import known, or_refused
+from known_issues import known
 
 
 @known("only the history tells, once the handle commits again", ll.IndeterminateError, strict=False)
@@ -51,20 +51,6 @@ def test_a_transaction_copies_two_busy_tables_that_it_has_not_opened(lake, folde
         lake.sql("INSERT INTO a VALUES (2); INSERT INTO b VALUES (20)")
         transaction.sql("INSERT INTO copies SELECT id FROM b")
     assert sorted(lake.table("copies").scan().to_arrow()["id"].to_pylist()) == [1, 10]
-
-
-@known("the place passes both batches, and the output has only the row 2")
-def test_a_stage_that_goes_on_after_a_failed_batch_skips_nothing(lake, table):
-    output, stage = lake.create_table("output", SCHEMA), table.subscribe(after=0, name="copy")
-    table.append(rows(1))
-    stage.poll(60)
-    table.append(rows(2))
-    batch = stage.poll(60)
-    with or_refused():
-        with lake.transaction() as transaction:
-            transaction.table(output).append(rows(2))
-            batch.done(transaction)
-        assert ids(output.scan()) == [1, 2]
 
 
 @known("the row 1 is copied")

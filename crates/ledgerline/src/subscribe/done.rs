@@ -21,6 +21,7 @@ impl Changes {
     pub async fn done(&self) -> Result<()> {
         let done = self.subscriber()?;
         let mut named = done.named.lock().await;
+        named.check_promises(std::slice::from_ref(&done))?;
         named.allow_skipped(&done);
         let lake = named.table().lake.clone();
         Box::pin(named.save(&lake, done.through)).await
@@ -30,10 +31,14 @@ impl Changes {
     /// the commit, which conflicts if these changes are done already, by this process or by another.
     /// So it does if it repeats a named writer's batch, since it would then save none of its writes.
     ///
+    /// If that transaction is not saved, no later changes can be done until these are.
+    ///
     /// The place lies in a table that the name's first such transaction wrote. Each later save makes
     /// a version there too.
     pub fn done_with(&self, transaction: &Transaction) -> Result<()> {
-        transaction.note_done(self.subscriber()?)
+        let done = self.subscriber()?;
+        done.promised.lock().insert(done.through.version);
+        transaction.note_done(done)
     }
 
     fn subscriber(&self) -> Result<Done> {
@@ -58,6 +63,7 @@ impl Transaction {
             if !names.insert((named.table().id, named.name().to_owned())) {
                 return Err(invalid("a transaction takes one subscription for each name"));
             }
+            named.check_promises(all)?;
             named.allow_skipped(first);
             subscribers.push((named, first, through));
         }

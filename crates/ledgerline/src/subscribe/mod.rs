@@ -16,7 +16,7 @@ use ledgerline_log::{Follower, purged_under_follower};
 use tokio::sync::Mutex;
 
 pub(crate) use self::named::Done;
-use self::named::Named;
+use self::named::{Named, Promised};
 use crate::changes::{ColumnChange, may_change_rows, names_of, new_bytes};
 use crate::replace::no_changes_across;
 use crate::{Changes, Error, Operation, Result, Shape, Table, TableView, Target, Version};
@@ -53,6 +53,7 @@ pub struct Subscription {
     /// It stops at no version up to this one.
     accepted: Version,
     named: Option<Arc<Mutex<Named>>>,
+    promised: Promised,
     /// The last save of its place that it began by itself, until it has looked at the outcome.
     skipping: Option<Task<()>>,
     /// The version which that was to save, unless it is worth another try.
@@ -109,6 +110,7 @@ impl Table {
             columns,
             accepted: 0,
             named: named.map(|it| Arc::new(it.into())),
+            promised: Promised::default(),
             skipping: None,
             skipped: 0,
             given: start.version(),
@@ -294,8 +296,9 @@ impl Subscription {
         let mut changes = Changes::of(&self.table, self.given, &self.passed.1, commits, changed)?;
         if let Some(changes) = &mut changes {
             let skipped = (self.given, self.passed.0.version + quiet as u64);
+            let (through, promised) = (last.mark, self.promised.clone());
             changes.done =
-                self.named.clone().map(|named| Done { named, skipped, through: last.mark });
+                self.named.clone().map(|named| Done { named, skipped, through, promised });
             self.given = last.mark.version;
         }
         self.untold.clear();

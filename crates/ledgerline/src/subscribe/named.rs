@@ -3,6 +3,7 @@
 //! A place has one home at a time: its record, or else the output that the record names. Every way of
 //! saving moves it there from where it stood, so of two processes with one name only one gets on.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_commit::Sent;
@@ -14,7 +15,7 @@ use tokio::sync::Mutex;
 
 use super::names::{ATTEMPTS, Start, contended, lost, moves_in_output};
 use super::output::output_dropped;
-use crate::{Error, Lake, Offsets, Reason, Result, Table, TableId, Version};
+use crate::{Error, Lake, Offsets, Reason, Result, Table, TableId, Version, invalid};
 
 /// One process's hold on a name.
 #[derive(Debug)]
@@ -42,7 +43,11 @@ pub(crate) struct Done {
     /// The changes follow the first of these versions, and change no row until after the second.
     pub(super) skipped: (Version, Version),
     pub(super) through: Mark,
+    pub(super) promised: Promised,
 }
+
+/// The last versions of the changes whose places have been left to transactions, until those are saved.
+pub(super) type Promised = Arc<parking_lot::Mutex<BTreeSet<Version>>>;
 
 impl Named {
     pub(super) fn new(table: Table, name: String, start: Start, version: Version) -> Self {
@@ -82,6 +87,22 @@ impl Named {
         if self.version.max(self.harmless) >= done.skipped.0 {
             self.harmless = self.harmless.max(done.skipped.1);
         }
+    }
+
+    /// Fails if these changes, which are in order, would carry the place past others whose
+    /// transaction has not been saved.
+    pub(super) fn check_promises(&self, all: &[Done]) -> Result<()> {
+        let Some(last) = all.last() else { return Ok(()) };
+        let mut promised = last.promised.lock();
+        promised.retain(|version| *version > self.version);
+        let is_left_out = |version: &&Version| all.iter().all(|it| it.through.version != **version);
+        promised.range(..last.through.version).find(is_left_out).map_or(Ok(()), |version| {
+            Err(invalid(format!(
+                "the subscriber {:?} would skip the changes through version {version}, whose \
+                 transaction has not been saved. Subscribe again, or be done with those first",
+                self.name
+            )))
+        })
     }
 
     /// Saves its place by itself. A commit that this takes has the labels of `lake`.
