@@ -69,6 +69,9 @@ pub async fn read(
         had: had.try_collect()?,
     };
     let partitions = add_partitions(&folder.uri, &mut files, &mut columns, &typing)?;
+    if partitions.is_empty() {
+        refuse_stray_subfolders(&folder.uri, &files, before)?;
+    }
     let is_telling =
         |path: &&String| !path.rsplit('/').next().is_some_and(|it| it.starts_with(['_', '.']));
     let warning = |path| format!("hidden, empty and text files were left out, such as {path}");
@@ -84,6 +87,24 @@ pub async fn read(
         warnings: Vec::from_iter(folder.left_out.iter().find(is_telling).map(warning)),
         ..Inventory::default()
     })
+}
+
+/// Spark reads only the files that lie right in a folder with no partitions, and other engines all.
+fn refuse_stray_subfolders(root: &str, files: &[Entry], before: &Before) -> Result<()> {
+    let is_deep =
+        |uri: &str| uri.strip_prefix(root).is_some_and(|it| it.trim_matches('/').contains('/'));
+    let has_taken_some =
+        before.files().any(|it| matches!(&it.location, Location::Imported(uri) if is_deep(uri)));
+    match files.iter().find(|it| is_deep(&it.uri)) {
+        Some(deep) if !has_taken_some && !files.iter().all(|it| is_deep(&it.uri)) => {
+            Err(Error::InvalidInput(format!(
+                "nothing was adopted: {} lies in a subfolder that is no partition, which Spark \
+                 passes over. Move that away, or import the folder to take all its files",
+                deep.uri
+            )))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// What an import checks of a file, as far as no table's metadata vouches for it.

@@ -62,14 +62,6 @@ def test_a_table_that_an_older_release_adopted_keeps_its_sources_rules(lake, sou
     assert ids(table.scan()) == [1, 2]
 
 
-@known("it has the row twice")
-def test_a_plain_subfolder_that_spark_passes_over_is_left_out_or_refused(lake, source):
-    for file in "a.parquet", "old/a.parquet":
-        put(source / file, {"id": [1]})
-    with or_refused():
-        assert lake.adopt("t", source).rows == 1
-
-
 @known("it asks for the folder's parent", ll.InvalidInputError)
 def test_the_very_folder_that_imports_are_allowed_from_can_be_adopted(folder, source):
     write_deltalake(source, rows(1))
