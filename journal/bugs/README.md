@@ -942,3 +942,5 @@ One that is marked open may be so only in part, and its file says which.
 - [A scan that had passed through a query undid others' writes](a-scan-lost-its-version-in-a-query.md)
 - [An overwrite from a scan put its values in another column](a-scan-was-written-to-another-column.md)
 - [A past time changed for a reader whose clock was behind](a-slow-reader-left-a-past-time-open.md)
+- [A write from a query of its own serializable table had write skew](a-write-from-its-own-query-had-write-skew.md)
+- [`adopt` took the files of a subfolder that Spark passes over](a-stray-subfolder-was-adopted.md)

@@ -9,8 +9,8 @@
 **Fix.** A frame keeps them, and passes them to its query's answer, to `INSERT OR REPLACE`, to `INSERT OVERWRITE` and to a replace. While a DuckDB relation is being written, each scan that DuckDB pulls is noted for that write.
 DuckDB calls nothing of ours when it binds a relation again, and may pull on a thread of its own. So a scan that is pulled there counts for every such write of the process.
 
-**Left.** `MERGE`, `UPDATE` and `DELETE` do not go by the versions of their frames. They have no `since`, and to refuse them for any change of the table would stop them beside every stream.
+A `MERGE`, an `UPDATE` or a `DELETE` that is given such a frame of its own table is not redone, and is refused if a key that it changes has changed since the scan. In a table with no key nothing tells which row is which, so there any change since the scan refuses it.
 
-**Test.** `test_a_scan_that_has_passed_through_a_query_undoes_no_delete`, for four ways to read and six to write.
+**Test.** `test_a_scan_that_has_passed_through_a_query_undoes_no_delete`, for four ways to read and six to write, and `test_a_statement_from_a_scan_of_its_table_undoes_no_write`. `test_a_write_of_another_key_does_not_refuse_such_a_statement` is the control.
 
 **Cost.** Those writes are now refused if their keys or their range have changed. Threads that write DuckDB relations over one table at once can be refused for each other's older scans.

@@ -102,7 +102,7 @@ impl Source {
     /// Notes the versions whose rows it gives. Changes are not the rows of any one.
     pub fn note_in(&self, origins: &Origins) -> PyResult<()> {
         match self.origin.get()? {
-            Origin::Scan(scan) => origins.note(scan.view()),
+            Origin::Scan(scan) => origins.note_scan(scan),
             Origin::Sql(it) => it.answer.note_in(origins).map_err(raise)?,
             Origin::Changes(_) => {}
         }

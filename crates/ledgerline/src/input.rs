@@ -132,7 +132,7 @@ impl From<Batches> for Rows {
 impl From<&Scan> for Rows {
     fn from(scan: &Scan) -> Self {
         let rows = Self::from(scan.stream()).allow_empty(true);
-        rows.origins.note(scan.view());
+        rows.origins.note_scan(scan);
         rows
     }
 }

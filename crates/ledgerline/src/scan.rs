@@ -102,6 +102,11 @@ impl Scan {
         &self.view
     }
 
+    /// Covers its rows.
+    pub(crate) fn filter(&self) -> &Filter {
+        &self.filter
+    }
+
     /// The schema of its batches.
     pub fn schema(&self) -> &SchemaRef {
         self.reader.schema()

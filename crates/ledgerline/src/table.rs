@@ -199,6 +199,7 @@ impl Table {
             self.minding_the_key(Box::pin(draft.change_by_key(how, rows, since))).await?;
             if origins.oldest_of(self).is_some() {
                 origins.check_names(self, Box::pin(draft.stager()).await?.shape.definition())?;
+                draft.depend_on_rows(origins.searched_in(self));
             }
             draft::commit_one(draft).await
         };

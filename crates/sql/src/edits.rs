@@ -68,6 +68,16 @@ pub async fn apply(
         _ => redo::filter_of(&plan, shape),
     };
 
+    // A frame that was read from the table must undo no commit that has come since.
+    // A transaction is judged from its own version anyway.
+    let read = engine.origins.oldest_of(view.table());
+    let mut since = read.filter(|version| run.is_some() || *version < view.version());
+    let reads_target = reads_target || since.is_some();
+    if key.is_empty() && since.take().is_some() {
+        Box::pin(engine.origins.check_range(&view, None)).await?;
+    }
+    let table = since.iter().fold(table.clone(), |table, version| table.since(*version));
+
     let mut redone = if reads_target {
         Err(NotRedone::ReadsTarget)
     } else if sources.has_information {
@@ -112,7 +122,8 @@ pub async fn apply(
     };
     let alone = run.map(|run| Alone { statement: redone.map(rerun), run });
     let sets = |name: &str| change.branches.iter().any(|branch| branch.may_set(name));
-    let claims_keys = key.iter().any(|name| change.operation == Operation::Merge || sets(name));
+    let claims_all = change.operation == Operation::Merge || since.is_some();
+    let claims_keys = key.iter().any(|name| claims_all || sets(name));
     let operation = change.operation;
     let how = Editing { operation, claims_keys, named_keys, searched, reads, located, alone };
     table.edit(how, edits.boxed()).await

@@ -331,7 +331,12 @@ impl Wanted {
         engine: &Engine,
     ) -> Result<()> {
         for (name, view) in self.current.iter().zip(views) {
-            engine.add(name, Provider(view.clone()))?;
+            let mut view = view.clone();
+            // A write of the query's rows depends on what it has searched.
+            if view.definition().isolation == ledgerline::Isolation::Serializable {
+                Searched::watch(&mut view);
+            }
+            engine.add(name, Provider(view))?;
         }
         for (name, frame) in &self.frames {
             engine.add_shared(name, frame.rows.clone())?;

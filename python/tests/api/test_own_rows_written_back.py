@@ -1,5 +1,7 @@
 """Rows that come lazily from a table undo no commit when they are written back to it."""
 
+import contextlib
+
 import duckdb
 import ledgerline as ll
 import pytest
@@ -75,3 +77,71 @@ def test_a_new_column_does_not_refuse_it(lake, t):
     lake.sql("ALTER TABLE t ADD COLUMN net BIGINT")
     t.overwrite(read)
     assert values(t, "kg") == [10, 20]
+
+
+MERGE = "MERGE INTO t USING r ON t.id = r.id WHEN MATCHED THEN UPDATE SET kg = r.kg + 1"
+CHANGES = {
+    "merge": f"{MERGE} WHEN NOT MATCHED THEN INSERT VALUES (r.id, r.kg)",
+    "update": "UPDATE t SET kg = r.kg + 1 FROM r WHERE t.id = r.id",
+    "delete": "DELETE FROM t WHERE id IN (SELECT id FROM r WHERE kg = 20)",
+}
+RIVALS = {
+    "update": lambda t, id: t.update({"kg": "99"}, f"id = {id}"),
+    "update by value": lambda t, id: t.update({"kg": "99"}, f"kg = {id * 10}"),
+    "upsert": lambda t, id: t.upsert({"id": [id], "kg": [99]}),
+    "compacted": lambda t, id: (t.upsert({"id": [id], "kg": [99]}), t.compact(effort="full")),
+}
+
+
+def pairs(lake, key="PRIMARY KEY"):
+    lake.sql(f"CREATE TABLE t (id BIGINT {key}, kg BIGINT); INSERT INTO t VALUES (1, 10), (2, 20)")
+    return lake.table("t")
+
+
+@pytest.mark.parametrize("rival", RIVALS)
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_statement_from_a_scan_of_its_table_undoes_no_write(lake, change, rival):
+    t = pairs(lake)
+    read = t.scan(where="id = 2")
+    RIVALS[rival](t, 2)
+    with pytest.raises(ll.ConflictError):
+        lake.sql(CHANGES[change], tables={"r": read})
+    assert values(t, "kg") == [10, 99]
+
+
+@pytest.mark.parametrize("rival", RIVALS)
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_write_of_another_key_does_not_refuse_such_a_statement(lake, change, rival):
+    t = pairs(lake)
+    read = t.scan(where="id = 2")
+    RIVALS[rival](t, 1)
+    lake.sql(CHANGES[change], tables={"r": read})
+    assert values(t, "kg") == ([99] if change == "delete" else [99, 21])
+
+
+@pytest.mark.parametrize("key", ["PRIMARY KEY", ""])
+def test_a_merge_from_a_scan_of_its_table_undoes_no_delete(lake, key):
+    t = pairs(lake, key)
+    read = t.scan()
+    t.delete("id = 2")
+    with pytest.raises(ll.ConflictError):
+        lake.sql(CHANGES["merge"], tables={"r": read})
+    lake.sql(CHANGES["merge"], tables={"r": t.scan()})
+    assert values(t, "kg") == [11]
+
+
+@pytest.mark.parametrize("changed", [2, 3])
+@pytest.mark.parametrize("write", ["upsert", "overwrite"])
+@pytest.mark.parametrize("source", ["t", "r"])
+def test_a_write_from_a_query_of_a_serializable_table_has_no_write_skew(
+    lake, source, write, changed
+):
+    t = pairs(lake)
+    t.append({"id": [3], "kg": [30]})
+    t.configure(isolation="serializable")
+    query = f"SELECT 1 AS id, kg + 1 AS kg FROM {source} WHERE id = 2"
+    read = lake.sql(query, tables={"r": t.scan(where="id = 2")})
+    lake.sql(f"UPDATE t SET kg = (SELECT kg + 1 FROM t WHERE id = 1) WHERE id = {changed}")
+    with pytest.raises(ll.ConflictError) if changed == 2 else contextlib.nullcontext():
+        t.upsert(read) if write == "upsert" else t.overwrite(read, "id = 1")
+    assert values(t, "kg") == ([10, 11, 30] if changed == 2 else [21, 20, 11])

@@ -159,6 +159,11 @@ impl Draft {
         self.depend_on_names(Some(self.table.name().to_owned()));
     }
 
+    /// Has it refused if rows that meet one of these have come or gone since the version that it goes by.
+    pub fn depend_on_rows(&mut self, searched: Vec<ledgerline_format::Filter>) {
+        self.conditions.reads.lock().extend(searched);
+    }
+
     pub fn mind_conditions(&mut self) {
         self.conditions.minds_conditions = true;
     }

@@ -292,6 +292,7 @@ impl Draft {
         &mut self,
         how: Editing,
         edits: BoxStream<'_, Result<Edit>>,
+        since: Option<crate::Version>,
     ) -> Result<u64> {
         let view = self.view().await?;
         how.alone.into_iter().for_each(|alone| self.stand_alone(alone));
@@ -311,9 +312,10 @@ impl Draft {
         let affected = ids.len() + edited.inserted;
         let written = self.take_in(edited, written, how.operation, how.named_keys);
         // Rows outside what it has read may have the keys that it inserts.
-        if how.operation == Operation::Append || how.reads.is_some() && inserts {
+        if how.operation == Operation::Append || how.reads.is_some() && inserts || since.is_some() {
             written.into_iter().for_each(|keys| self.conditions.guard(keys, view.version()));
         }
+        self.conditions.hold_since(since);
         self.conditions.reads.lock().extend(how.reads);
         self.conditions.searched.push(how.searched);
         self.alone.iter().for_each(|alone| alone.run.rows.store(affected, Relaxed));

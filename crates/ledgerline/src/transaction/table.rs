@@ -41,7 +41,7 @@ impl TransactionTable {
         Self { terms: Terms { token: Some(token), ..self.terms.clone() }, ..self.clone() }
     }
 
-    /// A handle whose changes by key have the transaction refused if what it writes to this table
+    /// A handle whose changes by key and edits have the transaction refused if what it writes to this table
     /// has changed after `version`.
     pub fn since(&self, version: Version) -> Self {
         Self { terms: Terms { since: Some(version), ..self.terms.clone() }, ..self.clone() }
@@ -241,7 +241,10 @@ impl TransactionTable {
     /// Takes away rows by their ids and writes others, all or none. Counts the rows affected.
     pub async fn edit(&self, how: Editing, edits: BoxStream<'_, Result<Edit>>) -> Result<u64> {
         let mut draft = self.draft_to_write().await?;
-        draft.edit_rows(how, edits).await.inspect(|_| draft.set_terms(&self.terms))
+        draft
+            .edit_rows(how, edits, self.terms.since)
+            .await
+            .inspect(|_| draft.set_terms(&self.terms))
     }
 
     /// The draft is free while rows are staged, since the code that makes them may use this table.
