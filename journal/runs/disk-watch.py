@@ -1,7 +1,7 @@
 """Shows what the disk does, every two seconds, while a command or a plain writer runs.
 
 disk-watch.py COMMAND...        also shows who wrote, and where the store's threads waited
-disk-watch.py fresh|again|freed writes 1 MiB files at 600 MB/s: new ones, the same ones, or new ones while old ones go
+disk-watch.py fresh|again|freed writes 1 MiB files at 600 MB/s: new, the same, or soon removed
 """
 
 import collections
@@ -37,7 +37,8 @@ def watch_disk() -> None:
         d, before = [b - a for a, b in zip(before, now, strict=True)], now
         if d[6] > 160_000:
             lines.append(
-                f"{d[6] // 4096} {d[4] // 2} {d[7] / max(d[4], 1):.1f}|{d[13] // 4096} {d[14] / max(d[11], 1):.0f}"
+                f"{d[6] // 4096} {d[4] // 2} {d[7] / max(d[4], 1):.1f}"
+                f"|{d[13] // 4096} {d[14] / max(d[11], 1):.0f}"
                 f"|{d[15] // 2} {d[16] / max(d[15], 1):.1f}|{d[2] // 4096}|{d[-1] // 200}"
             )
     print("\n".join(lines))
@@ -69,7 +70,9 @@ def write(folder: str, how: str, began: float) -> None:
         time.sleep(max(0, began + number / 75 - time.time()))
         if time.time() > began + 36:
             return
-        file = os.open(f"{folder}/{number % 32 if how == 'again' else number}", os.O_WRONLY | os.O_CREAT)
+        file = os.open(
+            f"{folder}/{number % 32 if how == 'again' else number}", os.O_WRONLY | os.O_CREAT
+        )
         os.write(file, block)
         os.fdatasync(file)
         os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
@@ -86,7 +89,9 @@ def run(*threads: threading.Thread) -> None:
 run(threading.Thread(target=watch_disk))
 if sys.argv[1] in ("fresh", "again", "freed"):
     folders = [tempfile.mkdtemp() for _ in range(8)]
-    writers = [threading.Thread(target=write, args=(it, sys.argv[1], time.time())) for it in folders]
+    writers = [
+        threading.Thread(target=write, args=(it, sys.argv[1], time.time())) for it in folders
+    ]
     run(*writers)
     for writer in writers:
         writer.join()

@@ -3,7 +3,9 @@ use std::time::Instant;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use md5::{Digest, Md5};
-use object_store::{Error, ObjectStore, ObjectStoreExt};
+use object_store::{
+    Attribute, Attributes, Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt,
+};
 use serde_json::json;
 
 use crate::harness::{Cluster, create, eventually, get, list, noise};
@@ -54,6 +56,38 @@ async fn each_fault_has_its_effect_on_every_node() {
         get(&client, "log/2").await.unwrap() == Some("late".into())
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_plain_get_is_answered_and_counted_as_any_other() {
+    let cluster = Cluster::up("").await;
+    let client = cluster.client(1);
+    for (key, length) in [("empty", 0), ("small", 10), ("large", 1_200_000)] {
+        create(&client, key, noise(1, length)).await.unwrap();
+    }
+    let noted = Attributes::from_iter([(Attribute::Metadata("by".into()), "me")]);
+    client.put_opts(&"noted".into(), noise(2, 10).into(), noted.into()).await.unwrap();
+    let ranges = [GetRange::Bounded(2..5), GetRange::Suffix(4), GetRange::Offset(1_100_000)];
+    let mut gets = 0;
+    for key in ["empty", "small", "large", "noted", "absent"] {
+        for range in ranges.iter().cloned().map(Some).chain([None]) {
+            let reply = async |if_none_match| {
+                let options =
+                    GetOptions { range: range.clone(), if_none_match, ..Default::default() };
+                match client.get_opts(&key.into(), options).await {
+                    Ok(it) => {
+                        let head = (it.meta.clone(), it.range.clone(), it.attributes.clone());
+                        Ok((head, it.bytes().await.unwrap()))
+                    }
+                    Err(error) => Err(error.to_string().split_once("status").unwrap().1.to_owned()),
+                }
+            };
+            // A condition takes a get the general way.
+            assert!(reply(None).await == reply(Some("\"other\"".into())).await, "{key} {range:?}");
+            gets += 2;
+        }
+    }
+    assert_eq!(cluster.run("counters").await["requests"]["get"], json!({"other": gets}));
 }
 
 #[tokio::test]
