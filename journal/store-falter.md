@@ -35,4 +35,4 @@ Too many bytes explain a backlog, but not whose it is. An upload in parts keeps 
 | Use the log's files again | Not built. It is at most an eighth of the bytes |
 | Nodes on one machine share their files | No. The three replicas would be one |
 
-RESULTS
+The change has not been timed on a disk that falters.

@@ -7,7 +7,7 @@ It took three more packets to pass it to its leader, three to ask a witness, and
 
 | Change | Gain by itself | |
 |---|---|---|
-| **A busy client sends each key to its leader** | DIRECT | Kept |
+| **A busy client sends each key to its leader** | Not timed by itself | Kept |
 | **The leader asks the witness, once for all its reads of a tick** | Packets between nodes for a get: 5.5 to 5.0 on 16 nodes, and 5.6 to 5.0 on 32, at 250 gets a second each. On 8 nodes at 1,250 each, whose links already carried several frames in a packet, 2.3 to **2.5** | Kept, for large clusters |
 | **Plain gets pass s3s by,** and a request sets one timer fewer | With the row above, 399 to 372 µs a request on a mixed load, and 237 to 230 on absent keys | Kept |
 | **A frame's length goes in the same write as the frame** | A packet for each frame of over 32 KiB. Not timed | Kept |
@@ -35,7 +35,7 @@ The profiles are untouched: every request draws its own latency wherever it arri
 
 ## What is left
 
-tokio wakes a second thread whenever it has two tasks ready, so a lightly loaded node pays for each event twice or more. THREADS
+tokio wakes a second thread whenever it has two tasks ready, so a lightly loaded node pays for each event twice or more. One thread avoids that, and `--threads 1` suits a node that needs under half a core. It is not the default, as a busier node would fill it.
 
 Threads that stand by, blocked in tasks until the first falls behind, would have that gain at any load. That was not built: a task that has yielded on such a thread would stay there until it stood up.
 A small conditional put that loses still goes through the log, where a read would do.

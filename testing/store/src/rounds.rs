@@ -22,10 +22,12 @@ use crate::replica::Claim;
 const GATHER_FOR: Duration = Duration::from_millis(1);
 const PATIENCE: Duration = Duration::from_millis(50);
 
+type Reads = Vec<oneshot::Sender<u64>>;
+
 #[derive(Default)]
 pub struct Rounds {
     /// The reads that wait for a witness's term. None of these questions has been sent.
-    waiting: Mutex<BTreeMap<(ShardId, NodeId), Vec<oneshot::Sender<u64>>>>,
+    waiting: Mutex<BTreeMap<(ShardId, NodeId), Reads>>,
     /// Each shard's last witness that did not help.
     failed: Mutex<BTreeMap<ShardId, NodeId>>,
 }
