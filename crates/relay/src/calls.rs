@@ -122,7 +122,7 @@ impl Relays {
         };
         // That takes calls, and perhaps a connection, which a relay that is slow can do without.
         let in_good_time = match call {
-            Call::Submit { .. } => Some(PING_AFTER),
+            Call::Submit { .. } => Some(PING_AFTER * self.forbearance()),
             Call::Read(read) => read.hold().map(|hold| hold + PING_AFTER),
             _ => None,
         };
@@ -139,19 +139,25 @@ impl Relays {
         bytes: Bytes,
         delivery: &Delivery,
     ) -> Option<Reply> {
-        if !delivery.send() {
-            return None;
-        }
-        let reply = match call.is_open_to_all() {
-            true => self.network.call_as_reader(relay, bytes).await,
-            false => self.network.call(relay, bytes).await,
-        };
-        let reply = reply.inspect_err(|error| {
+        // One connection that breaks says little of a relay. One that is dead refuses the next at once.
+        let mut may_repeat = true;
+        let reply = loop {
+            if !delivery.send() {
+                return None;
+            }
+            let reply = match call.is_open_to_all() {
+                true => self.network.call_as_reader(relay, bytes.clone()).await,
+                false => self.network.call(relay, bytes.clone()).await,
+            };
+            let Err(error) = &reply else { break reply };
             tracing::debug!(relay = relay.address, %error, "a call failed");
             if !error.may_have_arrived {
                 delivery.bounced();
             }
-        });
+            if !(error.may_have_arrived && std::mem::take(&mut may_repeat)) {
+                break reply;
+            }
+        };
         let reply = reply.ok().and_then(|bytes| codec::decode(&bytes).ok());
         self.set_suspect(relay, reply.is_none());
         reply
@@ -174,7 +180,9 @@ impl Relays {
             if call.is_commit() {
                 contact.asking.lock().note_slow_call();
             }
-            !self.is_suspect(relay) && (silence() < pause / 2 || self.ping(relay).await.is_up)
+            let is_early = began.elapsed() < PING_AFTER * self.forbearance();
+            !self.is_suspect(relay)
+                && (is_early || silence() < pause / 2 || self.ping(relay).await.is_up)
         };
         let mut deadline = began + CALL_TIMEOUT;
         while let Ok(is_up) = timeout_at(deadline, is_alive()).await {
