@@ -944,3 +944,4 @@ One that is marked open may be so only in part, and its file says which.
 - [A past time changed for a reader whose clock was behind](a-slow-reader-left-a-past-time-open.md)
 - [A write from a query of its own serializable table had write skew](a-write-from-its-own-query-had-write-skew.md)
 - [`adopt` took the files of a subfolder that Spark passes over](a-stray-subfolder-was-adopted.md)
+- [A full relay closed each new connection to admit the next](full-relay-closed-its-new-callers.md)
