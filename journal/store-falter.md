@@ -29,7 +29,7 @@ Too many bytes explain a backlog, but not whose it is. An upload in parts keeps 
 | Option | |
 |---|---|
 | **Long uploads go one chunk at a time while other puts are slow** | Chosen. It makes the store no kinder: only they get slower |
-| Smaller files from the writers | Done [there](the-cost-of-a-small-append.md), where every hop gains |
+| Smaller files from the writers | The better place, since every hop gains |
 | The store compresses large entries | Not built. zstd saved 28% of packs and segments, at 300 MB a second a core, and the writers' change takes part of that |
 | Long uploads also rest between chunks | Not built. Under 10 MB a second, a client sends them again |
 | Use the log's files again | Not built. It is at most an eighth of the bytes |

@@ -7,7 +7,7 @@ It took three more packets to pass it to its leader, three to ask a witness, and
 
 | Change | Gain by itself | |
 |---|---|---|
-| **A busy client sends each key to its leader** | Not timed by itself | Kept |
+| **A busy client sends each key to its leader** | 858 to 758 µs a request under a light `ceiling`, with the endpoints listed out of order and in order. One run each, which that machine's noise could explain | Kept |
 | **The leader asks the witness, once for all its reads of a tick** | Packets between nodes for a get: 5.5 to 5.0 on 16 nodes, and 5.6 to 5.0 on 32, at 250 gets a second each. On 8 nodes at 1,250 each, whose links already carried several frames in a packet, 2.3 to **2.5** | Kept, for large clusters |
 | **Plain gets pass s3s by,** and a request sets one timer fewer | With the row above, 399 to 372 µs a request on a mixed load, and 237 to 230 on absent keys | Kept |
 | **A frame's length goes in the same write as the frame** | A packet for each frame of over 32 KiB. Not timed | Kept |

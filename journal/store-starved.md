@@ -28,7 +28,17 @@ A client avoided an endpoint that had been silent for 400 ms, which such a node 
 One whose mean is over 100 ms and three times another's gets nothing for 5 s, not even a copy. Its first quick answer clears it.
 A rule on single answers was rejected on paper: one get in 800 takes five times the usual by chance, so a relay would have avoided every node all the time.
 
-This part is held by a test in simulated time, and has not been timed on real processes. A handle that only puts learns nothing by it.
+This part has not been timed by itself. A handle that only puts learns nothing by it.
+
+## Together
+
+`ceiling` at 300 commits a second, with the new client and the same node stopped. One run each, at a load average of 160.
+
+| The store | Appends after the start, p50 / p99 | A plain put's p99 |
+|---|---|--:|
+| Before | 250 / 1,181 | 309 |
+| After | 99 / 250 | 155 |
+| After, with no node stopped | 129 / 393 | 138 |
 
 ## What it does not see
 
