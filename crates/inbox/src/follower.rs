@@ -35,6 +35,8 @@ const QUICK_READ: Duration = Duration::from_millis(120);
 const SLOW_READ: Duration = Duration::from_millis(250);
 const READ_BACKOFF: u32 = 10;
 const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
+/// A log whose leader left within this time may well be contended again.
+const LATELY: Duration = Duration::from_secs(30);
 
 /// What a follower should do now.
 pub(crate) enum Errand {
@@ -61,6 +63,11 @@ pub(crate) struct Follower {
     /// For how many writes it lets a leader be silent. Random, so that one of many steps in.
     tolerance: f64,
     read_took: Duration,
+    /// The date of the newest board that it has read.
+    led: Option<Time>,
+    /// On a full store, it leaves a log that has lost its leader to others until then. To race, it must
+    /// read the log with dozens of requests, and a crowd that all did so would keep the store full.
+    races_from: Option<Instant>,
     /// Whether neither of its last two reads was quick. An outage holds up only one.
     is_store_full: bool,
     is_reading: bool,
@@ -103,6 +110,8 @@ impl Follower {
             woke: objects.now(),
             tolerance: f64::from(LONG_SILENCE) + objects.env().jitter(spread).as_secs_f64(),
             read_took: Duration::ZERO,
+            led: None,
+            races_from: None,
             is_store_full: false,
             is_reading: false,
             is_outdated: false,
@@ -118,7 +127,7 @@ impl Follower {
     pub fn add(&mut self, waiter: Arc<Waiter>) {
         let now = Instant::now();
         if self.requests.is_empty() {
-            (self.expecting, self.woke) = (now, self.objects.now());
+            (self.expecting, self.woke, self.races_from) = (now, self.objects.now(), None);
         }
         self.requests.insert(self.next_number, Pending { waiter, arrived: now, posted: None });
         self.next_number += 1;
@@ -192,7 +201,28 @@ impl Follower {
     /// Whether there may be a leader that it knows nothing of.
     pub fn may_have_missed_leader(&self) -> bool {
         let has_lapsed = self.board.polled_lanes > 0 && self.promised() == 0;
-        self.checked.is_none() || has_lapsed && self.checked < Some(self.expecting)
+        self.checked.is_none()
+            || has_lapsed && self.checked < Some(self.expecting)
+            || self.leaves_race_to_others()
+    }
+
+    fn leaves_race_to_others(&self) -> bool {
+        self.races_from > Some(Instant::now()) && self.was_led_lately() && self.promised() == 0
+    }
+
+    /// Whether it should lead if it wins a position, without first losing one. On a slow store a race
+    /// takes seconds, and all who come meanwhile join it.
+    pub fn expects_crowd(&self) -> bool {
+        self.is_store_slow() && self.was_led_lately()
+    }
+
+    fn was_led_lately(&self) -> bool {
+        self.led.is_some_and(|at| self.woke.since(at) < LATELY)
+    }
+
+    /// By its last read alone, since a follower that has just begun has made only one.
+    fn is_store_slow(&self) -> bool {
+        self.read_took > QUICK_READ
     }
 
     /// Whether its cursors are recent enough to post by.
@@ -236,6 +266,7 @@ impl Follower {
             return Some(Errand::Post);
         }
         let awaits_answer = now >= self.next_read && requests.any(|it| it.posted.is_some());
+        let must_read = must_read && self.races_from <= Some(now);
         (must_read || must_post || awaits_answer).then_some(Errand::ReadBoard)
     }
 
@@ -267,6 +298,7 @@ impl Follower {
             lanes: self.lanes.clone(),
             permits: Permits::of(&post, &bytes),
             bytes,
+            is_sparing: self.is_store_slow(),
         };
         if self.requests.values().all(|pending| pending.posted.is_none()) {
             // No answer can come sooner.
@@ -331,6 +363,11 @@ impl Follower {
         (self.is_reading, self.is_outdated, self.checked) = (false, false, Some(now));
 
         let Some(board) = sighting.board else { return Vec::new() };
+        self.led = self.led.max(Some(board.time));
+        if self.read_took > SLOW_READ && self.races_from.is_none() {
+            let pause = (self.read_took * READ_BACKOFF).min(LONGEST_BACKOFF);
+            self.races_from = Some(now + self.objects.env().jitter(pause));
+        }
         let answers = Vec::from_iter(self.requests.values().filter_map(|pending| {
             let answer = board.answer(pending.waiter.request.question())?;
             pending.waiter.finish(Ok(answer.clone()));

@@ -1,6 +1,7 @@
 //! Finding a free slot in an inbox, by cursors that are a moment old.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, TryStreamExt};
@@ -39,6 +40,8 @@ pub(crate) struct Letter {
     pub lanes: Lanes,
     pub bytes: Bytes,
     pub permits: Permits,
+    /// Whether to try one lane at a time, since the store is short of requests.
+    pub is_sparing: bool,
 }
 
 impl Letter {
@@ -53,13 +56,17 @@ impl Letter {
         }
         // Two losses in a row would be the p99, and a request that arrives twice is saved once.
         let retry = async || self.put(self.find_free().await?).await;
-        let mut retries = FuturesUnordered::from_iter([retry(), retry()]);
+        let mut retries = FuturesUnordered::from_iter(self.candidates().map(|_| retry()));
         while let Some(slot) = retries.try_next().await? {
             if slot.is_some() {
                 return Ok(slot);
             }
         }
         Ok(None)
+    }
+
+    fn candidates(&self) -> Range<usize> {
+        0..if self.is_sparing { 1 } else { CANDIDATES }
     }
 
     async fn put(&self, slot: Option<Slot>) -> Result<Option<Slot>> {
@@ -72,7 +79,7 @@ impl Letter {
     /// A get takes half the time of a put that loses, at a twelfth of the price.
     async fn find_free(&self) -> Result<Option<Slot>> {
         let any = || (self.objects.env().random() % u64::from(self.width.max(NARROWEST))) as Lane;
-        let mut walks = FuturesUnordered::from_iter((0..CANDIDATES).map(|_| self.walk(any())));
+        let mut walks = FuturesUnordered::from_iter(self.candidates().map(|_| self.walk(any())));
         Ok(walks.try_next().await?.flatten())
     }
 

@@ -259,7 +259,8 @@ impl Station {
         let has_claimed = self.committer.advance(orders, |tip| {
             // Whoever displaces a leader takes on its followers.
             let is_promised = self.writer.objects().now().since(tip.time) < PROMISE;
-            if is_led && !wrote_tip && is_promised && self.shared.usage == Use::Freely {
+            let is_wanted = is_led && !wrote_tip && is_promised || self.follower.expects_crowd();
+            if is_wanted && self.shared.usage == Use::Freely {
                 self.leader.start(tip.polled_lanes);
             }
             if self.log == LogId::Lake && self.shared.is_candidate.swap(false, Relaxed) {

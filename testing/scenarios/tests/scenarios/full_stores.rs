@@ -21,7 +21,7 @@ fn an_inbox_offered_twice_its_rate_keeps_that_rate_and_is_soon_normal() {
 #[test]
 fn so_do_the_inboxes_of_several_tables() {
     let mix = Mix { writers: 100, tables: 6, width: 1, bytes: 0 };
-    crate::meets_its_limit_on(1..4, async |seed| surge(seed, mix).await);
+    crate::meets_its_limit_on(1..13, async |seed| surge(seed, mix).await);
 }
 
 #[test]
