@@ -6,14 +6,14 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 
 use crate::map::ShardId;
 
 /// A body of over this size is a long upload, or a part of one.
 pub const LONG_BYTES: usize = 6 << 20;
 /// The chunks that a node has on their way to one shard. While puts are slow, it has one.
-const CHUNKS: u32 = 16;
+const CHUNKS: usize = 8;
 const SLOW: Duration = Duration::from_millis(40);
 /// Puts are quick again as soon as uploads give way, so that says little.
 const MEMORY: Duration = Duration::from_secs(10);
@@ -21,12 +21,13 @@ const MEMORY: Duration = Duration::from_secs(10);
 pub struct RightOfWay {
     /// The recent mean time of the other puts, and when that was last slow.
     puts: Mutex<(Duration, Option<Instant>)>,
-    chunks: Vec<Semaphore>,
+    /// For each shard, the places of its chunks, and the one place of those that give way.
+    chunks: Vec<[Semaphore; 2]>,
 }
 
 impl RightOfWay {
     pub fn new(shards: u64) -> Self {
-        let chunks = (0..shards).map(|_| Semaphore::new(CHUNKS as usize)).collect();
+        let chunks = (0..shards).map(|_| [CHUNKS, 1].map(Semaphore::new)).collect();
         Self { puts: Mutex::default(), chunks }
     }
 
@@ -40,9 +41,12 @@ impl RightOfWay {
     }
 
     /// Waits for the turn of a long upload's chunk. Hold it until that is written.
-    pub async fn turn(&self, shard: ShardId) -> Option<SemaphorePermit<'_>> {
+    pub async fn turn(&self, shard: ShardId) -> impl Sized {
+        let [many, one] = &self.chunks[shard as usize];
+        let place = many.acquire().await;
+        // Only now, since puts may have become slow while it waited.
         let gives_way = self.puts.lock().1.is_some_and(|was_slow| was_slow.elapsed() < MEMORY);
-        self.chunks[shard as usize].acquire_many(if gives_way { CHUNKS } else { 1 }).await.ok()
+        (place, if gives_way { Some(one.acquire().await) } else { None })
     }
 }
 
@@ -58,7 +62,7 @@ mod tests {
         let turns = |shard| Vec::from_iter(std::iter::from_fn(|| way.turn(shard).now_or_never()));
         (0..100).for_each(|_| way.note(SLOW / 8));
         way.note(SLOW * 100);
-        assert_eq!(turns(0).len(), CHUNKS as usize, "one straggler");
+        assert_eq!(turns(0).len(), CHUNKS, "one straggler");
         (0..3).for_each(|_| way.note(SLOW * 4));
         (0..100).for_each(|_| way.note(SLOW / 8));
         let (first, second) = (turns(0), turns(1));

@@ -159,7 +159,8 @@ impl Staging {
         self.sent += 1;
         let gives_way = self.gives_way;
         self.writes.spawn(async move {
-            let _turn = if gives_way { node.routes.right_of_way.turn(shard).await } else { None };
+            let _turn =
+                if gives_way { Some(node.routes.right_of_way.turn(shard).await) } else { None };
             check(node.write(shard, command).await.map_err(unknown)?)
         });
         Ok(())
