@@ -35,4 +35,16 @@ Too many bytes explain a backlog, but not whose it is. An upload in parts keeps 
 | Use the log's files again | Not built. It is at most an eighth of the bytes |
 | Nodes on one machine share their files | No. The three replicas would be one |
 
-The change has not been timed on a disk that falters.
+## What giving way gains
+
+**This was timed on a model of that disk, and not on the disk itself.** In a patched build, all five nodes' large entries took turns at 280 MB a second.
+The load was 100 puts of 600 KB a second on the profile `s3`, beside one upload after another of 16 parts of 8 MiB. Each figure is a run of 12 s, on twelve cores of a busy machine.
+
+| Long uploads | The puts' p50, ms | Their p99 | The uploads, MB a second |
+|---|---|---|---|
+| Have up to 64 chunks on their way | 596, 636, 629 | 1,579, 1,580, 1,630 | 33 to 34 |
+| Give way, of 16, as first built | 77, 76 | 699, 530 | 32 to 33 |
+| **Give way, of 8, and so do chunks that already wait** | 71, 73, 71 | 308, 252, 216 | 32 to 33 |
+
+The uploads lose nothing, as the disk is full either way. What is left of the p99 is probably the first burst, before any put has been slow.
+It cannot help where commits alone bring over 93 MB a second, as in `transactions` they did. That takes fewer bytes, or a disk for each node.
