@@ -43,7 +43,7 @@ The load was 100 puts of 600 KB a second on the profile `s3`, beside one upload 
 | Long uploads | The puts' p50, ms | Their p99 | The uploads, MB a second |
 |---|---|---|---|
 | Have up to 64 chunks on their way | 596, 636, 629 | 1,579, 1,580, 1,630 | 33 to 34 |
-| Give way, of 16, as first built | 77, 76 | 699, 530 | 32 to 33 |
+| Give way, of 16, as first built | 77, 76, 78 | 699, 530, 1,168 | 32 to 33 |
 | **Give way, of 8, and so do chunks that already wait** | 71, 73, 71 | 308, 252, 216 | 32 to 33 |
 
 The uploads lose nothing, as the disk is full either way. What is left of the p99 is probably the first burst, before any put has been slow.
