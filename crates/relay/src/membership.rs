@@ -25,6 +25,8 @@ const CUT_OFF_AFTER: Duration = Duration::from_millis(1000);
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// A call for news is answered after this long even if there is none.
 const LONGEST_HOLD: Duration = Duration::from_secs(30);
+/// The news that a relay has come waits about this long, unless one goes meanwhile.
+const GOOD_NEWS_WAITS: Duration = Duration::from_secs(1);
 /// A relay that nobody has reached in this time, not even itself, has advertised a wrong address.
 const REACHED_WITHIN: Duration = Duration::from_secs(10);
 /// So has one that its peers strike so many times within [`STRIKES_COUNT_FOR`], though it is running.
@@ -101,7 +103,7 @@ impl Relay {
     }
 
     pub(crate) fn is_listed(&self) -> bool {
-        self.membership.is_listed.load(Relaxed)
+        self.membership.is_listed.load(Relaxed) && !self.stands_aside()
     }
 
     /// Its answer to a ping, given how long calls are waiting to be served.
@@ -127,6 +129,7 @@ impl Relay {
             queue,
             interval: self.membership.pacer.book(),
             stall: None,
+            pace: *self.standing.pace.lock(),
         }
     }
 
@@ -146,10 +149,17 @@ impl Relay {
     /// None if it is leaving.
     pub async fn news(&self, known: &News) -> Option<News> {
         let well = || self.is_listed().then(|| self.relays.well());
-        let changed = self.relays.changed.notified();
-        if well().as_ref() == Some(known) {
-            let _ = timeout(LONGEST_HOLD, changed).await;
-        }
+        let until = async |is_worth_telling: fn(&News, &News) -> bool| loop {
+            let changed = self.relays.changed.notified();
+            if well().is_none_or(|well| is_worth_telling(&well, known)) {
+                return;
+            }
+            changed.await;
+        };
+        let _ = timeout(LONGEST_HOLD, until(|well, known| well != known)).await;
+        // Every writer is told, so a relay that comes and goes would have them all call each time.
+        let pause = self.writer().objects().env().jitter(GOOD_NEWS_WAITS);
+        let _ = timeout(pause, until(|well, known| !known.0.is_subset(&well.0))).await;
         well()
     }
 
@@ -165,6 +175,7 @@ impl Relay {
             never = self.regulate() => match never {},
             never = self.keep_beacon() => match never {},
             never = self.watch_own_writes() => match never {},
+            never = self.watch_own_pace() => match never {},
             never = self.watch_own_link() => match never {},
             never = self.greet_peers() => match never {},
             never = self.warm_up() => match never {},
@@ -178,7 +189,7 @@ impl Relay {
                 Ok(()) => {}
                 Err(Error::Unavailable(why)) => tracing::warn!(why, "the bucket is out of reach"),
                 Err(error @ Error::AlreadyExists(_)) => return error,
-                Err(error) if !self.is_listed() => return error,
+                Err(error) if !self.membership.is_listed.load(Relaxed) => return error,
                 Err(error) => tracing::error!(%error, "the relay cannot use the bucket"),
             }
             sleep(HEARTBEAT).await;
@@ -206,6 +217,12 @@ impl Relay {
         objects.prepare_to_write().await?;
         let (mut listed, site) = self.read_own_roster().await?;
         self.check_alone_at_address(&listed).await?;
+        if self.standing.is_too_slow.load(Relaxed) {
+            return self.stay_off(listed).await;
+        }
+        if self.relays.set_aside(false) {
+            tracing::info!("the relay takes its logs back");
+        }
         if !self.membership.record.lock().note(listed.relays.contains(&self.me)) {
             return Ok(());
         }
@@ -242,9 +259,28 @@ impl Relay {
         Ok(())
     }
 
+    /// Keeps itself off the roster, and goes on learning the nonces that callers will show.
+    async fn stay_off(&self, mut listed: Roster) -> Result<()> {
+        let objects = self.writer().objects();
+        self.membership.record.lock().seen = None;
+        self.rights.nonces.renew(&listed.nonces, usize::MAX, objects.env());
+        if listed.relays.contains(&self.me) {
+            listed.relays.retain(|member| *member != self.me);
+            listed.write(objects).await?;
+        }
+        // Only now, or it would pass on some of a log's requests while its peers still send it others.
+        if !self.relays.set_aside(true) {
+            let pace = *self.standing.pace.lock();
+            tracing::warn!(?pace, "the relay is far slower than its peers, and stands aside");
+        }
+        Ok(())
+    }
+
     /// The roster, which is empty if it was copied from another lake, and this lake's site.
     async fn read_own_roster(&self) -> Result<(Roster, Option<Site>)> {
+        let began = Instant::now();
         let listed = self.relays.read_roster().await?;
+        self.standing.gets.lock().note(began.elapsed());
         let site = self.relays.site_to_list(listed.site).await?;
         let is_foreign = listed.site.is_some() && listed.site != site;
         self.relays.set_foreign(is_foreign);
