@@ -1,6 +1,7 @@
 //! What a handle's first commit to a table costs its relay, in calls and in requests.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
@@ -114,13 +115,15 @@ fn a_crowd_of_new_handles_leaves_the_rosters_own_prefix_alone() {
     meets_its_limit_on_every_seed(async |seed| {
         let (world, _) = crate::thin::quiet_lake(seed, true).await;
         let crowd = Vec::from_iter((0..50).map(|_| world.newcomer()));
+        let gets = Arc::new(AtomicU64::new(0));
         for me in &crowd {
-            me.bucket.script(|_, key| {
-                assert_ne!(key, layout::ROSTER);
+            let gets = gets.clone();
+            me.bucket.script(move |_, key| {
+                gets.fetch_add((key == layout::ROSTER).into(), Relaxed);
                 None
             });
         }
         join_all(crowd.iter().map(open_and_append)).await;
-        Ok(())
+        at_most(0, gets.load(Relaxed), "gets of the roster")
     });
 }
