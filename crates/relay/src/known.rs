@@ -17,6 +17,7 @@ use super::calls::PING_AFTER;
 use super::contact::Contact;
 use super::fallback::Fallback;
 use super::news::Informants;
+use super::pings::{LONGEST_PING_TIMEOUT, PING_TIMEOUT};
 use super::rights::{Claims, Intent, Nonce};
 use super::roster::Roster;
 use super::site::{OwnSite, Site};
@@ -429,8 +430,10 @@ impl Relays {
             known.contacts.get(relay).inspect(|contact| contact.is_suspect.notify_waiters());
             self.network.doubt(relay);
             tracing::info!(relay = relay.address, "a relay stopped answering");
-        } else {
-            known.suspects.remove(relay);
+        } else if known.suspects.remove(relay).is_some_and(|at| at.elapsed() < LONGEST_PING_TIMEOUT)
+        {
+            // It was only late, by a time that nobody waited to see.
+            known.contacts.get(relay).inspect(|contact| contact.note_ping_time(PING_TIMEOUT));
         }
         self.changed.notify_waiters();
     }

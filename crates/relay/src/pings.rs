@@ -16,13 +16,13 @@ use super::contact::Contact;
 use super::trials::Advice;
 use super::{BUSY_RATE, Health, LONG_QUEUE, Member, Relays};
 
-const PING_TIMEOUT: Duration = Duration::from_millis(350);
+pub(super) const PING_TIMEOUT: Duration = Duration::from_millis(350);
 /// A relay gives a peer less time, down to this, if that usually answers at once.
 const LEAST_PING_TIMEOUT: Duration = Duration::from_millis(70);
 /// And this much more for each request that it has in a second, since those come in bursts.
 const FOR_EACH_REQUEST: Duration = Duration::from_micros(100);
 /// Any relay gets more, up to this, if its pings have lately been slow.
-const LONGEST_PING_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const LONGEST_PING_TIMEOUT: Duration = Duration::from_secs(1);
 /// A relay is spared pings for about this long if it is behind, or if it has a queue and a peer watches it.
 const RESPITE: Duration = Duration::from_secs(2);
 /// More turns of the scheduler than it takes to send a ping and to read its answer.
