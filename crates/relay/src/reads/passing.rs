@@ -24,7 +24,7 @@ use crate::Relay;
 use crate::sharing::{Sharing, Until};
 
 /// The least time between two calls for one table's head.
-const GAP: Duration = Duration::from_millis(15);
+const GAP: Duration = Duration::from_millis(20);
 /// After so long, beyond any hold, this relay reads the bucket itself.
 const PATIENCE: Duration = Duration::from_secs(1);
 const REPORTS_BYTES: usize = 32 << 20;
@@ -86,7 +86,8 @@ impl Passing {
         Self { reader, calls: Sharing::new(LOOKS_AT_ONCE), reports, windows, counts }
     }
 
-    async fn ask(&self, table: TableId, query: Query) -> Option<Found> {
+    /// What the relay of this table answers, if that is soon.
+    pub async fn ask(&self, table: TableId, query: Query) -> Option<Found> {
         let patience = PATIENCE + query.hold().unwrap_or_default();
         timeout(patience, self.reader.ask_owner(table, query)).await.ok()?
     }
