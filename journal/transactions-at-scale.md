@@ -102,4 +102,4 @@ That build sent the five copies whenever a segment of the lake log had two recor
 
 In three runs within four minutes, one relay of eight lost 54% of its cores to the host, then 36%, then 4%. Another was slow in all three, and two more only in the last. On the next machines it was the store's nodes.
 But on later machines one relay stayed nearly dead, and [that alone sank a run](where-the-time-goes.md#the-third-table), so the need is real.
-A relay that stepped off the roster would chase the first kind, and each move opens 8,000 logs anew. A relay that is slow because of its own load would hand its hottest log on, and the next would do the same. I found no simple rule that tells the two apart.
+A relay that stepped off the roster would chase the first kind, and each move opens 8,000 logs anew. A relay that is slow because of its own load would hand its hottest log on, and the next would do the same. I found no simple rule that tells the two apart. [One was found later.](slow-relays.md)

@@ -2,8 +2,6 @@
 
 import contextlib
 import random
-import signal
-import statistics
 import subprocess
 import sys
 import threading
@@ -77,30 +75,6 @@ def test_a_commit_that_yields_ends_by_its_timeout(uri, proxy):
         is_slow.set()
         # It may take three seconds more to withdraw.
         assert seconds_of(transaction.commit) < 5 + 3 + 2
-
-
-@known("each takes about 2 s, for as long as that relay is slow", strict=False)
-def test_transactions_leave_a_relay_that_is_slow_but_answers(uri, relay):
-    with ll.open(uri) as lake:
-        names = [lake.create_table(f"t{n}", SCHEMA).name for n in range(12)]
-    slow, _ = relay().process, relay()
-    lake = ll.open(uri, timeout=10)
-
-    def stutter():
-        for what, pause in (signal.SIGSTOP, 0.27), (signal.SIGCONT, 0.002):
-            slow.send_signal(what)
-            time.sleep(pause)
-
-    def write():
-        with lake.transaction() as transaction:
-            for name in names:
-                transaction.table(name).append(rows(1))
-
-    calm = statistics.median(seconds_of(write) for _ in range(5))
-    with repeating(stutter):
-        with repeating(write):
-            time.sleep(10)
-        assert statistics.median(seconds_of(write) for _ in range(3)) < calm + 0.25
 
 
 @known("it takes about 30 s", subprocess.TimeoutExpired, strict=False)
