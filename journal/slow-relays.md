@@ -21,7 +21,17 @@ A relay that slowly reaches its limit has carried nearly that load well, so it l
 
 ## Figures
 
-FIGURES
+On real processes, one relay of four was stopped for 270 ms in every 300, under 300 commits a second. These are waits in ms, from two seconds after that began, in runs on twelve cores of a very busy machine.
+The last three pairs alternated. The build did not yet have the patience after a false alarm.
+
+| | The release before | As built |
+|---|---|---|
+| Transactions' median | 1,867, 2,189, 1,251 | 195; 588, 387, 291 |
+| Appends' p99 | 2,625, 2,992, 1,636 | 318; 1,132, 1,698, 471 |
+| The machine's load average | 133, 211, 160 | 97; 151, 234, 184 |
+
+**A heavier case is not shown to be mended.** With 20,000 tables, 500 commits a second and a relay of one thread that runs a sixth of the time, the longest commit may take 3 s. It took 22 s at a load average of 223, where the release before took 12 s at 173.
+Whether the relay left in that run was not recorded. With 6,000 tables it stood aside after 3.1 s, and the longest commit took 5.3 s, though the median was over 300 ms before the fault.
 
 `examples/moves.rs` has twelve relays and 700 commits a second in simulated time, of which a tenth are transactions. With `sick=1 skip=2`, an ordinary relay stands still for 270 ms in every 300. These are of one seed, in ms.
 
