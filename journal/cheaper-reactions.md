@@ -34,6 +34,14 @@ To go by whether a caller has informants was not built: a lake of two relays wou
 
 The limit is 3 s. Medians are normal after two seconds, and no caller reads a log or goes to the bucket. With a restart each second, the longest append takes 533 ms and the longest transaction 1,001.
 
+## Beacons and the roster
+
+With all that, the full size still got beacons 52,000 times a second once its relays were behind, and the roster 24,000 times. That was 40% of all requests. Copies of the beacon had only spread them.
+A caller read a beacon for each relay that was late, every two or three seconds, and the roster every second for as long as it doubted any relay.
+
+With eight relays or more, a caller that has found one beacon now reads no other for about 8 s, and one in doubt reads the roster every two or three seconds. By arithmetic, 45,000 callers then look for at most 5,600 beacons a second, and read the roster at most 15,000 times. New handles add to both. That has not been run on separate machines, and the table above is from before it.
+**The price:** if a relay freezes while others are behind, a caller that hears no news of it stays with it for up to 12 s more.
+
 ## Two bugs
 
 [Relays that had become slower gave each other up for ever](bugs/late-relays-were-given-up-again-and-again.md), and [one broken connection gave up a living relay](bugs/one-broken-connection-gave-up-a-relay.md).

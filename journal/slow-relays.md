@@ -73,6 +73,7 @@ By arithmetic, to relieve both of all other tables would take the most packets f
 ## What is left
 
 - A relay that is the busiest by far from the moment that it falls sick, and has never carried that load well, stays. So does any while most of its peers have no room.
+- In a run of `fleet` that collapsed, on sick machines, three relays stood aside and the coordinator moved twice. Whether their machines or their load were at fault is not known. Load is counted in bytes, which understates a coordinator's, and a link that is full of small packets.
 - A fault that delays only the calls to a relay, and none of its own, is not noticed.
 - Readers learn of a move from the roster, so some ask the slow relay for up to 15 s more.
 - A relay that is far from most of its peers stands aside for good, however near the bucket is.

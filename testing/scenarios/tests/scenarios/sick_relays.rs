@@ -61,7 +61,12 @@ fn follow_roster(world: &World) -> Moves {
             let listed = roster(me.logs.objects()).await.unwrap();
             for (address, was_listed) in RELAYS.into_iter().zip(&mut was_listed) {
                 let is_listed = listed.iter().any(|it| it.address == address);
-                if std::mem::replace(was_listed, is_listed) != is_listed {
+                // A peer's edit may overwrite that of a relay which has just joined, until its next.
+                let is_new = |(who, at): &(&str, Duration)| {
+                    *who == address && began.elapsed() < *at + SECOND
+                };
+                let is_settling = *was_listed && noted.lock().iter().any(is_new);
+                if !is_settling && std::mem::replace(was_listed, is_listed) != is_listed {
                     noted.lock().push((address, began.elapsed()));
                 }
             }
