@@ -14,7 +14,7 @@ An erasure deletes a person from a staging table and then from its target. A mer
 | Make each source a part of the commit | Every such statement becomes a transaction, writes to its sources' logs, and is refused for any busy source |
 | Always commit under the table's lock | Two more round trips on a first try, and other writers wait |
 
-So a request may say `minds_conditions`, and the committer then compares its rows with the `searched` bounds that commits already have. That adds no round to a first try. It only adds refusals, which a pass answers, and it is stored in no record. Write sets keep no conditions, so such a write that is far behind reads the log itself.
+So a request may say `minds_conditions`, and the committer then compares its rows with the `searched` bounds that commits already have. That adds no round to a first try. It only adds refusals, which a pass answers, and it is stored in no record. Write sets keep no conditions, so such a write that is far behind reads the log itself, [where a commit has some](bugs/a-merge-from-a-table-read-every-commit-that-it-had-missed.md).
 The rule is in the `admit` that the model and the simulation run, and the simulation's statements that stay ahead set the flag. No model has a source, so only the sweep below checks what the rule is for.
 
 ## An upsert from a table

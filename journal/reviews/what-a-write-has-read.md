@@ -7,7 +7,7 @@ An independent test, run by a model, of [the rule for writes](../all-that-a-writ
 - [A transaction's upsert from a table undid a correction](../bugs/a-transactions-upsert-undid-a-correction.md).
 - [An older release lost its check of a view](../bugs/an-older-release-lost-its-check-of-a-view.md).
 - **Open.** A job that yields, or a merge whose source has changed, is refused by an upsert from a table on one of its keys. 0.4.0 gave up the key and landed. The upsert's record does not tell its `since` from one that a caller gave, and a job that also writes the upsert's source must not come before it.
-- **Open.** A merge from a table reads every commit that it has missed, since write sets keep no conditions. After 1,200 appends outside its keys it made 2,250 requests, and 251 in 0.4.0.
+- [A merge from a table read every commit that it had missed](../bugs/a-merge-from-a-table-read-every-commit-that-it-had-missed.md).
 
 ## Held
 

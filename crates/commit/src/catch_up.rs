@@ -129,9 +129,7 @@ struct Check<'a> {
 impl Check<'_> {
     async fn all(&self, first: Version, last: Version) -> Result<()> {
         let Head { state, tail, .. } = self.head;
-        // A write set does not keep conditions.
-        let by_sets =
-            first <= tail.start().min(last) && !self.mine.is_some_and(|it| it.minds_conditions);
+        let by_sets = first <= tail.start().min(last);
         let Some(newest) = state.checkpoints.newest().filter(|_| by_sets) else {
             return self.replay(first..=last).await;
         };

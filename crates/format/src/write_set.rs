@@ -45,6 +45,10 @@ pub struct Stretch {
     pub write_sets: Vec<WriteSetName>,
     /// Covers the rows of the commits that are in no write set, if they have any.
     pub appended: Option<Bounds>,
+    /// None of its commits after this version has conditions, which no write set keeps. A release
+    /// that does not know this key drops it, and then any commit may have some.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub plain_after: Option<Version>,
 }
 
 impl Stretch {
@@ -60,6 +64,10 @@ impl Stretch {
         let mut write_set = Vec::new();
         for Commit { mark, change, .. } in commits {
             self.began.get_or_insert(mark.time);
+            self.plain_after = match change.conditions() == Filter::NONE {
+                true => self.plain_after.or(Some(mark.version.saturating_sub(1))),
+                false => Some(mark.version),
+            };
             match conflict::footprint(change) {
                 Some(footprint) => write_set.push((mark.version, Arc::new(footprint))),
                 None => conflict::rows_touched(change).for_each(|bounds| self.cover(bounds)),
@@ -87,7 +95,9 @@ impl Stretch {
         let mut minded = read.into_iter().chain(mine.and_then(conflict::new_rows_minded));
         let appended =
             self.appended.as_ref().is_some_and(|rows| minded.any(|it| it.may_match(rows)));
-        if *versions.start() <= self.after || appended {
+        let needs_conditions = mine.is_some_and(|mine| mine.minds_conditions)
+            && self.plain_after.is_none_or(|after| *versions.start() <= after);
+        if *versions.start() <= self.after || appended || needs_conditions {
             return None;
         }
         let suspects = self.write_sets.iter().filter(|write_set| {

@@ -95,7 +95,7 @@ impl Outline<'_> {
 
 impl Change {
     /// Covers the rows that it looked for, other than by the keys that it claims.
-    fn conditions(&self) -> Filter {
+    pub(crate) fn conditions(&self) -> Filter {
         let may_have_any = self.by_key.is_none()
             && matches!(self.operation, Operation::Delete | Operation::Update | Operation::Merge);
         let searched = self.searched.clone().or(may_have_any.then_some(Filter::ALL));

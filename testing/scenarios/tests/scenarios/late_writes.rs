@@ -101,3 +101,44 @@ async fn a_late_merge_reads_write_sets_and_can_do_without_them() {
     let late = me.upsert(table, key(write_set.first)..key(write_set.first) + 1, 0).await;
     assert_eq!(lost_to(&me, late).await, Some((write_set.first, Reason::SameRow)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_minds_conditions_reads_the_log_only_where_a_commit_has_some() {
+    let world = World::new(Profile::None, 1);
+    let me = world.process(Via::Direct);
+    let table = me.create("t").await;
+    let append = async |value| {
+        let mut append = edit(table, me.staged(table).await);
+        bound(&mut append, value);
+        append
+    };
+    let stream = async || {
+        for _ in 0..1200 {
+            me.writer.commit(vec![append(1).await]).await.unwrap();
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    };
+    let late = async |version| {
+        let basis = Some(Basis { version, read: None, seen: None });
+        let mut late = Edit { basis, ..append(7).await };
+        late.mind_conditions();
+        late
+    };
+    stream().await;
+    let merge = late(1).await;
+    me.bucket.take_counts();
+    assert_eq!(lost_to(&me, merge).await, None);
+    let gets = me.bucket.take_counts().gets;
+    assert!(gets < 100, "it made {gets} reads");
+
+    // It finds no row, and so is in no write set.
+    let searched = Some(Filter::equals(1, Value::Int(7)));
+    let delete =
+        edit(table, Change { operation: Operation::Delete, searched, ..Change::default() });
+    let deleted = me.writer.commit(vec![delete]).await.unwrap().marks[0].version;
+    stream().await;
+    for basis in [1, deleted - 1] {
+        assert_eq!(lost_to(&me, late(basis).await).await, Some((deleted, Reason::ReadChanged)));
+    }
+    assert_eq!(lost_to(&me, late(deleted).await).await, None);
+}
