@@ -24,6 +24,9 @@ pub(super) const BUCKET_TIMEOUT: Duration = Duration::from_secs(2);
 /// A crowd has a beacon's key throttled just when its relay is busiest. So one that cannot be read
 /// counts as none only after this long without a word from it or from its relay.
 const UNREADABLE_FOR: Duration = Duration::from_secs(6);
+/// Once one of a crowd has found a beacon, or been refused one, it reads no other for about this long.
+/// If a relay dies meanwhile, its peers tell of that.
+const LULL: Duration = Duration::from_secs(8);
 const MOST_COPIES: usize = 8;
 
 /// When it was written, by the relay's clock. A wrong clock costs only time.
@@ -89,6 +92,17 @@ impl Relays {
 
     /// Whether a relay has just said that it is behind. None if the bucket does not tell.
     pub(super) async fn is_behind(&self, relay: &Member) -> Option<bool> {
+        if self.is_in_lull() {
+            return Some(true);
+        }
+        let finding = self.look_for_beacon(relay).await;
+        if finding != Some(false) && self.crowding() > 1 {
+            self.begin_lull(self.objects.env().jitter(LULL));
+        }
+        finding
+    }
+
+    async fn look_for_beacon(&self, relay: &Member) -> Option<bool> {
         let (contact, began) = (self.contact(relay), Instant::now());
         if let Ok(Ok(is_behind)) = timeout(BUCKET_TIMEOUT, self.read_beacon(relay)).await {
             contact.note_beacon_read();

@@ -17,6 +17,7 @@ use super::calls::PING_AFTER;
 use super::contact::Contact;
 use super::fallback::Fallback;
 use super::news::Informants;
+use super::pings::{LONGEST_PING_TIMEOUT, PING_TIMEOUT};
 use super::rights::{Claims, Intent, Nonce};
 use super::roster::Roster;
 use super::site::{OwnSite, Site};
@@ -30,7 +31,8 @@ const EMPTY_ROSTER_LIFE: Duration = Duration::from_secs(3);
 const SUSPECT_ROSTER_LIFE: Duration = Duration::from_secs(1);
 const COPIED_WITHIN: Duration = Duration::from_secs(2);
 const RELAYS_OF_A_CROWD: u32 = 4;
-const MOST_FORBEARANCE: u32 = 3;
+const MOST_CROWDING: u32 = 3;
+const WARY_FOR: Duration = Duration::from_secs(2);
 
 /// What this process knows of the relays.
 #[derive(Debug)]
@@ -77,6 +79,8 @@ struct Known {
     /// Until when each is left alone, because it seems to serve the original of this lake.
     shunned: BTreeMap<Member, Instant>,
     career: Career,
+    /// Until when it takes any relay that is late to be behind, and reads no beacon.
+    lull_until: Option<Instant>,
     /// Whether this process is a relay that [stands aside](crate::standing).
     is_aside: bool,
 }
@@ -295,9 +299,10 @@ impl Relays {
     }
 
     fn refresh_in_background(self: &Arc<Self>) {
+        let crowding = self.crowding();
         let known = self.known.lock();
         let life = match () {
-            () if !known.suspects.is_empty() => SUSPECT_ROSTER_LIFE,
+            () if !known.suspects.is_empty() => SUSPECT_ROSTER_LIFE * crowding,
             () if known.roster.relays.is_empty() => EMPTY_ROSTER_LIFE,
             () => ROSTER_LIFE,
         };
@@ -383,18 +388,27 @@ impl Relays {
         self.known.lock().roster.relays.clone()
     }
 
-    /// How many times longer than usual a caller waits before it asks whether a relay lives.
+    /// How many times longer than usual a caller waits before it asks again about the relays.
     ///
-    /// Many relays mean a crowd of callers, whose pings would double the messages of relays that are only
-    /// behind. Such a relay also has many peers to watch it. A caller that has seen one fail is wary.
+    /// Many relays mean a crowd of callers, whose questions would double the load on relays that are only
+    /// behind, and on the store. Such a relay also has many peers to watch it.
+    pub(super) fn crowding(&self) -> u32 {
+        let relays = if self.is_one() { 0 } else { self.known.lock().roster.relays.len() as u32 };
+        (relays / RELAYS_OF_A_CROWD).clamp(1, MOST_CROWDING)
+    }
+
+    /// The same before a ping. A caller that has just seen one relay fail does not wait for the next.
     pub(super) fn forbearance(&self) -> u32 {
-        let known = self.known.lock();
-        match self.is_one() || !known.suspects.is_empty() {
-            true => 1,
-            false => {
-                (known.roster.relays.len() as u32 / RELAYS_OF_A_CROWD).clamp(1, MOST_FORBEARANCE)
-            }
-        }
+        let is_wary = self.known.lock().suspects.values().any(|at| at.elapsed() < WARY_FOR);
+        if is_wary { 1 } else { self.crowding() }
+    }
+
+    pub(super) fn is_in_lull(&self) -> bool {
+        self.known.lock().lull_until > Some(Instant::now())
+    }
+
+    pub(super) fn begin_lull(&self, span: Duration) {
+        self.known.lock().lull_until = Some(Instant::now() + span);
     }
 
     /// Those of them that answer.
@@ -429,8 +443,10 @@ impl Relays {
             known.contacts.get(relay).inspect(|contact| contact.is_suspect.notify_waiters());
             self.network.doubt(relay);
             tracing::info!(relay = relay.address, "a relay stopped answering");
-        } else {
-            known.suspects.remove(relay);
+        } else if known.suspects.remove(relay).is_some_and(|at| at.elapsed() < LONGEST_PING_TIMEOUT)
+        {
+            // It was only late, by a time that nobody waited to see.
+            known.contacts.get(relay).inspect(|contact| contact.note_ping_time(PING_TIMEOUT));
         }
         self.changed.notify_waiters();
     }
