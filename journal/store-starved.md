@@ -11,7 +11,8 @@ The store knew a dead node and a slow disk. A node that answered late was neithe
 | **Every Raft message says what share of its time the sender's tick was late** | Chosen. It needs no new timer, and earlier releases pass over the field |
 
 A replica is starved if that share has been over a quarter in three spans of 0.4 s in a row, and is three times another voter's. So one freeze moves nothing, and neither does a machine on which all nodes are starved.
-The figure is remembered for 10 s, and a follower goes on reporting it, so shards do not go to and fro. A starved leader looks for an heir at every tick, since it gets few of them.
+The figure is remembered for 10 s, and a follower goes on reporting it, so shards do not go to and fro. At first a shard went back as soon as the other nodes lost a third as much, which its test showed on a busy machine. Now none goes back to a node that loses over a quarter, and more than its leader.
+A starved leader looks for an heir at every tick, since it gets few of them.
 
 Five nodes on the profile `s3`, with one stopped for 270 ms in every 300. The load went to the other four: 1,000 gets of absent keys and 200 puts in two copies a second.
 Old and new ran side by side on twelve cores, three times, while the machine's load average was about 110. These are p99s in ms.

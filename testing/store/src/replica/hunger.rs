@@ -16,6 +16,11 @@ pub fn is_starved(lost_percent: u8, beside: u8) -> bool {
     lost_percent > HARMLESS_PERCENT.max(beside.saturating_mul(HUNGRIER))
 }
 
+/// Whether it loses more than that one, and enough to matter. Such a node gets no shard back.
+pub fn is_hungrier(lost_percent: Option<u8>, beside: Option<u8>) -> bool {
+    lost_percent > beside.max(Some(HARMLESS_PERCENT))
+}
+
 /// How late a node's timer has been.
 pub struct Hunger {
     began: Instant,
@@ -69,6 +74,7 @@ mod tests {
         assert!(!is_starved(lost_after(100, 0), 0));
         let lost = lost_after(7, 250);
         assert!(is_starved(lost, 10) && !is_starved(lost, 40), "{lost}");
+        assert!(is_hungrier(Some(lost), Some(40)) && !is_hungrier(Some(20), Some(0)));
         assert!(is_starved(lost_after(180, 0), 0));
         assert!(!is_starved(lost_after(60, 0), 0));
     }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
-use super::{Follower, Input, Report};
+use super::{Follower, Input, Report, hunger};
 use crate::gossip;
 use crate::map::{NodeId, REPLICAS, ShardId};
 use crate::node::Node;
@@ -82,6 +82,7 @@ impl Situation<'_> {
         }
         follower(self.preferred?)
             .filter(|follower| follower.can_lead())
+            .filter(|it| !hunger::is_hungrier(it.fitness.lost_percent, fitness.lost_percent))
             .map(|f| Step::HandOver(f.node))
     }
 }
