@@ -97,3 +97,22 @@ def test_a_far_client_inserts_a_row_beside_a_stream(uri, proxy, relay):
             assert (
                 seconds_of(lambda id=id: far.sql(f"INSERT INTO t (id) VALUES ({id})")) < 20 * 0.25
             )
+
+
+@known("it resolves the table's backlog first, for about 26 s", strict=False)
+def test_an_upsert_that_is_saved_returns_by_its_timeout(uri, proxy):
+    """It has so many keys that its writer must resolve them. Every later request is slow."""
+    ll.open(uri).create_table("t", SCHEMA, key=["id"]).append(rows(1))
+    saved = []
+
+    def hook(method, path, forward):
+        time.sleep(3 * bool(saved))
+        reply = forward()
+        is_record = method == "PUT" and "/tables/" in path and "/log/" in path
+        if is_record and not saved and ll.open(uri).table("t").version() == 2:
+            saved.append(time.monotonic())
+        return reply
+
+    table = ll.open(uri, proxy(hook), via="direct", timeout=5, hedge=False).table("t")
+    table.upsert({"id": range(1_100_000)})
+    assert time.monotonic() - saved[0] < 5 + 3
