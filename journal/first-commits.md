@@ -35,7 +35,6 @@ Counts are in simulated time, from `testing/scenarios/tests/scenarios/first_comm
 | The proof of the right to write rides with the call that opens the table. A process whose credentials have written no longer reports its first write | 4 or 5 calls | 3, or 2 if the label comes before the roster |
 | A process spends 200 gets a second on segments that it has seen before. This is 300 commits a second over 300 tables, for 10 s | 5,948 and 6,118 gets of segments | 2,588 and 2,607 |
 | A look for the last segment stands in for the get of its receipt | 2 gets of receipts after a rest | 1 |
-| A new process reads two copies of the roster, and not the roster and one copy | A get under `lake/` for each | None |
 | A relay's budget is lifted once it has been idle for as long as it held calls back, or for 5 s | After a stall of 0.7 s, callers asked for their turns for about 5.5 s more | About 1.5 s, with the quick growth [below](#wrong-guesses). Without it, none asks 3.3 s after the stall |
 
 ### All of them, at full size
@@ -52,15 +51,14 @@ These are three alternating runs of `f7de62fe` and `2f80446e` on 32 quiet virtua
 | `tenfold --duration 4`: first calls' p99, whose limit is 200 | 246; 258; 220 | 276; 235; 247 |
 | Its relays' cores | 2.02; 1.89; 1.93 | 1.75; 1.82; 1.78 |
 
-So the thread saves about a tenth more, which is within the spread of the runs. That is enough to work off the backlog of `ceiling`'s start, but the limit is still missed. A commit takes that relay 0.7 ms, on both its threads.
-`tenfold`'s first calls did not change. They take about 42 ms to open the table and 90 to commit at the median, where a flooded log puts a pack and then a segment. `tenfold-lake`, `overload-writers` and a credential for each handle were not run.
+The second build also read two copies of the roster, which has since been [taken out](#taken-out). The thread saves about a tenth more, which is within the spread of the runs. That is enough to work off the backlog of `ceiling`'s start, but the limit is still missed. A commit takes that relay 0.7 ms, on both its threads.
+`tenfold`'s first calls did not change. They take about 42 ms to open the table and 90 to commit at the median, where a flooded log puts a pack and then a segment. `tenfold-lake` and `overload-writers` were not run, and a credential for each handle only in one small run on a busy machine, which lost nothing.
 
 **What stands in the way** is the number of requests. In those runs a commit still made about 4, and about one of those is its share of the first openings of 2,000 logs. Requests take about half of the thread.
 
 ### What they cost
 
 - **A busy relay finds a lost segment later, unless it is the last.** It used to look at six logs at a time, which came to about 1,000 gets a second, and for only the last segment of any other. Now fewer logs get the wide look in each 4 s. Any new reader still notices the loss, and until the relay does, its commits land on top of it and wait for a repair.
-- **With no relay, a new process makes one get more,** in a round of its own, to learn that there is none.
 - **An opening that a commit may follow waits for that look,** for a second at most. The commit waited for it before.
 - **Beside a relay of 0.4.0,** the proof goes after the opening, and not beside it. That is one round more until the relays have been upgraded.
 
@@ -73,11 +71,16 @@ So the thread saves about a tenth more, which is within the spread of the runs. 
 | Confirm all names by one shared look at the lake log, and give definitions from memory | It would save a get, or about a seventh of the thread. But a table that was just opened could have an old definition, transactions would pay a round to check that, and every opening would wait for the lake log's relay |
 | Hold the opening's reply until the permit is put | It saves a call for new credentials. But a process that has written would wait for a put whenever it opened a table to read |
 | Send small commits without asking for a turn | Leaving out all asking had made no clear difference, and a commit that has been sent must be withdrawn if its time runs out |
-| Copies of `lake/marker` under other prefixes | Its date is what tells a lake from its copy. The roster has left its prefix, which so takes about 4,000 new processes a second. A larger crowd is throttled, and its first commits wait. The benchmark's handles do not get the marker at all |
+| Copies of `lake/marker` under other prefixes | Its date is what tells a lake from its copy. It shares its prefix with the roster, which by estimate so takes about 2,000 new processes a second. A larger crowd is throttled, and its first commits wait. The benchmark's handles do not get the marker at all |
 
 ## Wrong guesses
 
 - **That a new budget may grow quickly until a cut has shown its effect.** After a stall of 2 s the backlog went a quarter to half a second sooner. But readers who filled a link then kept commits waiting over 3 s on two seeds of twelve, and on none without it. It is in `006a144e`, and `2f80446e` takes it out.
 - **That a budget which no cut has preceded can simply be lifted.** A stall brings a cut too, as soon as the puts that it held up are counted. This was read from the code, and not run.
-- **That the roster's change made an inbox collapse.** `so_do_the_inboxes_of_several_tables` failed on its third seed after it. But it fails on 4 seeds of 20 with either way of reading the roster.
-  The surge begins after a lull in which the leaders have resigned, so a hundred writers catch up with six logs at once, and their gets keep the store full for 20 s or more. That is not mended.
+
+## Taken out
+
+In `cd8bd486` a new process read two copies of the roster, and the roster itself only if they were absent. That took every new process off the prefix `lake/`, where crowds throttle the lake log's bookmark. But with no relay it cost a get and a round, and it doubled the gets of the copies.
+
+It also made `so_do_the_inboxes_of_several_tables` fail on its third seed. That is chance: the test fails on 4 seeds of 20 with either way of reading the roster.
+Its surge begins after a lull in which the leaders seem to have resigned, so a hundred writers catch up with six logs at once, and their gets keep the store full for 20 s or more. **That is not mended.** The roster's change is worth trying again once it is.

@@ -7,48 +7,38 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use futures::future::{Either, join_all, select};
+use futures::future::join_all;
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::layout::{self, ROSTER_COPIES};
 use ledgerline_format::{Result, codec};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::Relay;
 use crate::roster::Roster;
 
 /// New nonces change the roster more often, so an older copy was left by relays that are gone.
 const LIFETIME: Duration = Duration::from_secs(25);
-/// A new process waits for the copies as long as so many gets usually take.
-const PATIENCE: u32 = 8;
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// A store may allow a key one write a second.
 const BETWEEN_WRITES: Duration = Duration::from_secs(1);
 
 impl Roster {
-    /// Whichever of two copies comes first, or else the roster. A new process's first call waits for this.
-    ///
-    /// The roster shares its prefix with the lake log's bookmark, which a crowd of them would throttle.
+    /// The roster or a copy, whichever comes first. A new process's first call waits for this.
     pub async fn read_promptly(objects: &Objects) -> Result<Self> {
-        if !objects.policy().hedge || !objects.bucket().is_remote() {
+        if !objects.policy().hedge {
             return Self::read(objects, Hedging::Normal).await;
         }
-        let choice = objects.env().random() >> 1;
-        let [one, other] = [choice, choice + 1].map(|it| Box::pin(Self::read_one(objects, it)));
-        match timeout(objects.usual_read() * PATIENCE, select(one, other)).await {
-            Ok(Either::Left((Some(copy), _)) | Either::Right((Some(copy), _))) => Ok(copy),
-            _ => Self::read(objects, Hedging::Prompt).await,
+        tokio::select! {
+            biased;
+            roster = Self::read(objects, Hedging::Normal) => roster,
+            Some(copy) = Self::read_copy(objects) => Ok(copy),
         }
     }
 
     /// Any one of the copies, if that is recent and lists a relay.
     pub async fn read_copy(objects: &Objects) -> Option<Self> {
         objects.bucket().is_remote().then_some(())?;
-        Self::read_one(objects, objects.env().random()).await
-    }
-
-    async fn read_one(objects: &Objects, choice: u64) -> Option<Self> {
-        objects.bucket().is_remote().then_some(())?;
-        let key = layout::roster_copy(choice);
+        let key = layout::roster_copy(objects.env().random());
         let found = objects.get(&key, None, Hedging::Normal).await.ok()??;
         let copy: Self = codec::decode(&found.bytes).ok()?;
         (objects.now().since(found.modified) < LIFETIME && !copy.relays.is_empty()).then_some(copy)

@@ -1,10 +1,8 @@
 //! What a handle's first commit to a table costs its relay, in calls and in requests.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::future::join_all;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::{Error, TableId, layout};
 use ledgerline_kit::{Process, World};
@@ -107,23 +105,5 @@ fn looks_for_lost_segments_do_not_follow_the_number_of_tables() {
         load.offer(300.0, SECOND * 10).await;
         // Two hundred a second, and each table's last segment every four.
         at_most(2000 + 900, gets.load(Relaxed), "gets of segments")
-    });
-}
-
-#[test]
-fn a_crowd_of_new_handles_leaves_the_rosters_own_prefix_alone() {
-    meets_its_limit_on_every_seed(async |seed| {
-        let (world, _) = crate::thin::quiet_lake(seed, true).await;
-        let crowd = Vec::from_iter((0..50).map(|_| world.newcomer()));
-        let gets = Arc::new(AtomicU64::new(0));
-        for me in &crowd {
-            let gets = gets.clone();
-            me.bucket.script(move |_, key| {
-                gets.fetch_add((key == layout::ROSTER).into(), Relaxed);
-                None
-            });
-        }
-        join_all(crowd.iter().map(open_and_append)).await;
-        at_most(0, gets.load(Relaxed), "gets of the roster")
     });
 }
