@@ -76,6 +76,7 @@ The second build also read two copies of the roster, which has since been [taken
 ## Wrong guesses
 
 - **That a new budget may grow quickly until a cut has shown its effect.** After a stall of 2 s the backlog went a quarter to half a second sooner. But readers who filled a link then kept commits waiting over 3 s on two seeds of twelve, and on none without it. It is in `006a144e`, and `2f80446e` takes it out.
+- **That the earlier lifting made those readers' test fail.** `readers_who_fill_a_relays_link_neither_crowd_out_commits_nor_go_to_the_bucket` misses its limit on the same 5 seeds of 36 with it and without it. So twelve seeds were too few to be sure of the quick growth's harm.
 - **That a budget which no cut has preceded can simply be lifted.** A stall brings a cut too, as soon as the puts that it held up are counted. This was read from the code, and not run.
 
 ## Taken out
