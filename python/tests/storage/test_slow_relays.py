@@ -43,7 +43,7 @@ def test_transactions_leave_a_relay_that_is_slow_but_answers(uri, relay):
         pool.submit(stutter)
         try:
             deadline = time.monotonic() + 60
-            while "slower than its peers" not in health(slow).text:
+            while not any("stands aside" in line for line in slow.log):
                 assert time.monotonic() < deadline, "it has kept its logs"
                 write()
         finally:
