@@ -22,6 +22,8 @@ pub struct Bases {
     kept: VecDeque<Kept>,
     /// The highest number so far.
     newest: u64,
+    /// The snapshot of the pin that was last read.
+    pub pinned: Option<Arc<Base>>,
 }
 
 #[derive(Debug)]
@@ -47,7 +49,7 @@ impl Bases {
 
     pub fn encoded_bytes(&self) -> usize {
         let of = |it: &Base| body_bytes(&(&it.manifest, &it.definition, &it.earlier, &it.stretch));
-        self.kept.iter().map(|kept| of(&kept.base)).sum()
+        self.kept.iter().map(|kept| &kept.base).chain(&self.pinned).map(|base| of(base)).sum()
     }
 
     fn put_first(&mut self, base: Arc<Base>) -> Arc<Base> {

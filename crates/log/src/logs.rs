@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use ledgerline_bucket::Objects;
-use ledgerline_format::{LogId, TableId};
+use ledgerline_format::{LogId, NamedPin, TableId};
 use ledgerline_manifest::{Manifests, Shape};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -26,6 +26,8 @@ pub(crate) struct Shared {
     pub observed: Observed,
     /// The labels read by a process that has not read the lake log.
     labels: Mutex<BTreeMap<String, TableId>>,
+    /// The last pin that was looked up, with its name.
+    pub last_pin: Mutex<Option<(String, NamedPin)>>,
     pub remote: OnceLock<Arc<dyn Remote>>,
     pub searches: Searches,
     wide_looks: Arc<WideLooks>,
@@ -45,6 +47,7 @@ impl Logs {
             objects,
             observed,
             labels: Mutex::default(),
+            last_pin: Mutex::default(),
             remote: OnceLock::new(),
             searches: Searches::default(),
             wide_looks: Arc::new(WideLooks::new()),

@@ -54,6 +54,11 @@ impl Logs {
                 lake.head(if lookup.is_for_writer { Need::Prompt } else { Need::Whole }).await?
             }
         };
+        if let [name] = &lookup.names[..] {
+            let (mut last, pin) = (self.0.last_pin.lock(), head.state.catalog.pins.get(name));
+            last.take_if(|(its, _)| its == name);
+            *last = pin.map(|pin| (name.clone(), pin.clone())).or(last.take());
+        }
         let mut guesses = self.guesses();
         for name in lookup.names {
             match head.state.catalog.names.get(&name) {

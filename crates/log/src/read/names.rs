@@ -110,6 +110,9 @@ impl Logs {
     /// The pin that had this name a while ago, which is good only as a guess.
     pub async fn last_pin_named(&self, name: &str) -> Result<Option<NamedPin>> {
         let pin_in = |lake: &State| lake.catalog.pins.get(name).cloned();
+        if let Some((_, pin)) = self.0.last_pin.lock().as_ref().filter(|(its, _)| its == name) {
+            return Ok(Some(pin.clone()));
+        }
         // Everyone reads the same few pins, and so would ask one prefix for more than a store allows.
         if let Some(remote) = self.remote().filter(|_| self.has_remote()) {
             let lookup = Lookup { at_least: Some(0), ..Lookup::of(name) };

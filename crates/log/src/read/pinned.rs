@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{Error, LogId, Pin, Pinned, Result, TableId, Version, codec};
+use ledgerline_format::{
+    Definition, Error, LogId, Mark, Pin, Pinned, Result, TableId, Version, codec,
+};
 
 use super::{Head, Target, View};
 use crate::{Base, Log, Logs};
@@ -29,10 +31,15 @@ impl Logs {
         let open = async |pin: Option<Pin>| {
             let pin = pin?;
             let Some(remote) = self.remote() else { return self.pinned(&log, &pin).await.ok() };
-            match remote.get(table, pin.snapshot).await {
+            let last = log.bases.lock().pinned.clone().filter(|it| it.pin.as_ref() == Some(&pin));
+            if let Some(base) = last {
+                return Some(self.view_on(table, pin.mark, base.definition.clone()?, base));
+            }
+            let view = match remote.get(table, pin.snapshot).await {
                 Some(bytes) => self.view_of(&log, &pin, codec::decode(&bytes).ok()?).ok(),
                 None => self.pinned(&log, &pin).await.ok(),
-            }
+            };
+            view.inspect(|view| log.bases.lock().pinned = Some(view.base.clone()))
         };
         let (early, skimmed) = futures::join!(
             open(log.last_seen().as_deref().and_then(pin_in)),
@@ -67,7 +74,17 @@ impl Logs {
             pin: Some(pin.clone()),
             ..Base::default()
         });
+        Ok(self.view_on(table, mark, definition, base))
+    }
+
+    fn view_on(
+        &self,
+        table: TableId,
+        mark: Mark,
+        definition: Arc<Definition>,
+        base: Arc<Base>,
+    ) -> View {
         let (tail, reach) = Default::default();
-        Ok(View { logs: self.clone(), table, mark, definition, base, tail, reach })
+        View { logs: self.clone(), table, mark, definition, base, tail, reach }
     }
 }

@@ -44,6 +44,8 @@ impl Reads {
     ) -> Result<Bytes> {
         let ends = offsets.first().copied().zip(offsets.last().copied());
         let (start, end) = ends.filter(|_| offsets.is_sorted()).ok_or_else(unfit)?;
+        // The bucket has links enough for any crowd, and commits need this one.
+        self.crowds.affords_piece(end - start).then_some(()).ok_or_else(unfit)?;
         let is_popular = self.cache.has(&Key::File(table, name, ends));
         let all = self.file(table, name, ends).await?;
         if all.len() as u64 != end - start {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use ledgerline_bucket::Cause;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
-use ledgerline_format::{Error, Filter, LogId, TableId};
+use ledgerline_format::{Error, Filter, Location, LogId, TableId};
 use ledgerline_kit::{Process, World, edit};
 use ledgerline_log::{Lookup, Target};
 use ledgerline_relay::{Member, Via};
@@ -174,6 +174,41 @@ fn a_relay_that_freezes_or_dies_costs_those_it_passes_on_to_only_time() {
         let longest = waits.into_iter().chain(followed.into_iter().map(|it| it.0)).max().unwrap();
         at_most(3000, longest.as_millis() as u64, "ms")
     });
+}
+
+#[tokio::test(start_paused = true)]
+async fn relays_leave_long_pieces_to_the_bucket_once_they_have_sent_their_share() {
+    let (world, table) = quiet_lake(1, true).await;
+    let owner = world.process(Via::Direct);
+    for _ in 0..40 {
+        let mut change = owner.staged(table).await;
+        for _ in 0..200 {
+            let (mut file, env) = (change.add[0].clone(), world.env());
+            let Location::Own(name) = &mut file.location else { unreachable!() };
+            name.origin = env.random();
+            change.add.push(file);
+        }
+        owner.writer.commit(vec![edit(table, change)]).await.unwrap();
+    }
+    sleep(SECOND * 5).await;
+    let plan = async |me: &Process| {
+        let view = me.writer.view_named("t", Target::Latest).await.unwrap();
+        sleep(SECOND).await;
+        assert_eq!(view.files(&Filter::ALL).await.unwrap().len(), 8043);
+    };
+    let sent_for_plans = async |rate| {
+        let relays = ["a", "b"];
+        relays.iter().for_each(|it| world.wires.relay(it).send_readers_on_from(rate));
+        let crowd = [(); 40].map(|()| world.newcomer());
+        let views_end = async {
+            sleep(SECOND).await;
+            relays.map(|it| world.wires.take_replies(it))
+        };
+        futures::join!(join_all(crowd.iter().map(plan)), views_end);
+        relays.map(|it| world.wires.take_replies(it)[1]).iter().sum::<u64>()
+    };
+    let (unlimited, limited) = (sent_for_plans(1 << 30).await, sent_for_plans(20_000).await);
+    assert!(unlimited > 1_500_000 && limited < unlimited / 3, "{limited} bytes of {unlimited}");
 }
 
 #[tokio::test(start_paused = true)]
