@@ -48,11 +48,13 @@ impl Relay {
     }
 
     pub(super) async fn keep_beacon(&self) -> Infallible {
-        let objects = self.writer().objects();
+        let (objects, mut copies) = (self.writer().objects(), 0);
         loop {
             self.membership.is_behind.notified().await;
+            // A copy that it stopped writing would say that it is no longer behind.
+            copies = self.relays.beacons().max(copies);
             let beacon = codec::encode(&Beacon(objects.now()));
-            let keys = Vec::from_iter((0..self.relays.beacons()).map(|copy| key(&self.me, copy)));
+            let keys = Vec::from_iter((0..copies).map(|copy| key(&self.me, copy)));
             let puts = keys.iter().map(|key| objects.put(key, beacon.clone(), Hedging::Prompt));
             let _ = futures::join!(timeout(EVERY, join_all(puts)), sleep(EVERY));
         }
@@ -65,34 +67,30 @@ impl Relays {
         (self.listed().len() / 2).clamp(1, MOST_COPIES) as u8
     }
 
-    /// Whether a copy has just been written. The first has the last word, as a relay may write no other.
-    async fn read_beacon(&self, relay: &Member) -> Result<bool> {
-        let asked = self.objects.now();
-        let is_new = async |copy, hedging| {
-            let beacon = self.objects.read_advice::<Beacon>(&key(relay, copy), hedging).await?;
-            Result::<_>::Ok(beacon.is_some_and(|Beacon(time)| {
-                asked.since(time).max(time.since(self.objects.now())) < BELIEVED_FOR
-            }))
-        };
+    /// Any copy of a relay's beacon, or else the first, since it may write no other.
+    async fn read_beacon(&self, relay: &Member) -> Result<Option<Beacon>> {
         let copy = match self.beacons() {
             copies @ 2.. if !self.is_one() => self.objects.env().random() % u64::from(copies),
             _ => 0,
         };
         if copy > 0
-            && timeout(BUCKET_TIMEOUT / 2, is_new(copy as u8, Hedging::Normal)).await
-                == Ok(Ok(true))
+            && let Some(beacon) =
+                self.objects.read_advice(&key(relay, copy as u8), Hedging::Normal).await?
         {
-            return Ok(true);
+            return Ok(Some(beacon));
         }
-        is_new(0, Hedging::Prompt).await
+        self.objects.read_advice(&key(relay, 0), Hedging::Prompt).await
     }
 
     /// Whether a relay has just said that it is behind. None if the bucket does not tell.
     pub(super) async fn is_behind(&self, relay: &Member) -> Option<bool> {
         let (contact, began) = (self.contact(relay), Instant::now());
-        if let Ok(Ok(is_behind)) = timeout(BUCKET_TIMEOUT, self.read_beacon(relay)).await {
+        let asked = self.objects.now();
+        if let Ok(Ok(beacon)) = timeout(BUCKET_TIMEOUT, self.read_beacon(relay)).await {
             contact.note_beacon_read();
-            return Some(is_behind);
+            return Some(beacon.is_some_and(|Beacon(time)| {
+                asked.since(time).max(time.since(self.objects.now())) < BELIEVED_FOR
+            }));
         }
         // One shard of the store must not keep writers with a dead relay.
         let is_overdue = contact.note_beacon_unread(began) >= UNREADABLE_FOR;

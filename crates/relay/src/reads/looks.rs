@@ -12,6 +12,8 @@ use crate::sharing::{Sharing, Until};
 
 /// Looks at one log overlap, so that a caller seldom waits for an earlier one to end.
 pub(super) const LOOKS_AT_ONCE: usize = 8;
+/// But each look at a log that another process writes fetches all its new segments, and their receipts.
+const UNHELD_LOOKS_AT_ONCE: usize = 2;
 /// A look that so many calls wait for begins early.
 const CROWD: u32 = 6;
 /// A log that may have gained more positions than this is caught up with once, as if it were opened.
@@ -44,6 +46,7 @@ impl Caller {
 #[derive(Debug)]
 pub(super) struct Looks {
     looks: Sharing<(LogId, Caller), Arc<Head>>,
+    unheld_looks: Sharing<(LogId, Caller), Arc<Head>>,
     opens: Sharing<LogId, Arc<Head>>,
     opening: Arc<Semaphore>,
     readers_opening: Semaphore,
@@ -54,6 +57,7 @@ impl Looks {
     pub fn new() -> Self {
         Self {
             looks: Sharing::new(LOOKS_AT_ONCE).hurried_by(CROWD),
+            unheld_looks: Sharing::new(UNHELD_LOOKS_AT_ONCE),
             opens: Sharing::new(1),
             opening: Arc::new(Semaphore::new(OPENS_AT_ONCE)),
             readers_opening: Semaphore::new(READERS_OPENS_AT_ONCE),
@@ -70,6 +74,7 @@ impl Looks {
         if let Some((head, true)) = self.open_for(log, caller).await? {
             return Ok(head);
         }
+        let looks = if log.is_held() { &self.looks } else { &self.unheld_looks };
         let (key, log) = ((log.id(), caller), log.clone());
         let look = async move {
             match caller {
@@ -77,7 +82,7 @@ impl Looks {
                 Caller::Writer | Caller::Reader => log.look().await,
             }
         };
-        Ok(self.looks.run(key, Until::ItBegins(caller.gap()), look).await?.0)
+        Ok(looks.run(key, Until::ItBegins(caller.gap()), look).await?.0)
     }
 
     /// Whether too many readers are waiting for logs to be opened.

@@ -211,6 +211,32 @@ async fn relays_leave_long_pieces_to_the_bucket_once_they_have_sent_their_share(
     assert!(unlimited > 1_500_000 && limited < unlimited / 3, "{limited} bytes of {unlimited}");
 }
 
+#[test]
+fn a_crowds_looks_at_a_log_that_another_process_writes_fetch_each_segment_only_a_few_times() {
+    meets_its_limit_on(1..4, async |seed| {
+        let (world, table) = quiet_lake(seed, false).await;
+        let (writer, crowd) = (world.process(Via::Direct), [(); 40].map(|()| world.newcomer()));
+        join_all(crowd.iter().map(version)).await;
+        tokio::spawn(async move { while writer.append(&[table]).await.is_ok() {} });
+        let gets = Arc::new(AtomicU64::new(0));
+        let count = gets.clone();
+        world.watch(move |_, key| {
+            let is_for_readers = Cause::current() == Cause::Readers && key.contains("/log/");
+            count.fetch_add(is_for_readers.into(), Relaxed);
+        });
+        let end = Instant::now() + SECOND * 5;
+        let read = async |me: &Process| {
+            while Instant::now() < end {
+                version(me).await;
+                me.logs.objects().pause(SECOND / 10).await;
+            }
+        };
+        join_all(crowd.iter().map(read)).await;
+        println!("GETS {} for {}", gets.load(Relaxed), version(&crowd[0]).await);
+        at_most(750, gets.load(Relaxed), "gets of segments in five seconds")
+    });
+}
+
 #[tokio::test(start_paused = true)]
 async fn old_versions_are_the_same_from_any_relay() {
     let hot = Hot::new(1, 100).await;
