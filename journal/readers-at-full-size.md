@@ -61,12 +61,12 @@ Relays made three gets of tables' segments for each read, where a healthy one ma
 | Leave out of a report an outline that the passing relay holds | It has about five calls under way, so what it held when it asked is seldom the newest. With 60 readers the table's relay sent 0.90 to 1.03 MB in 4 s without, and 0.89 to 1.02 with. It is in "Leave out of a report an outline that the passing relay holds", and the next commit takes it out. Those calls are now 20 ms apart, and not 15 |
 | Wait one get's time before passing a holder's own claim | By arithmetic it saves 2% of all requests, and adds 30 ms to the slowest reads. Not built |
 | Each reader uses one relay for everything | It needs a twelfth of the connections. But each read takes a hop, and by arithmetic 2,700 more vouchers a second. Not built |
-| Leave the bounds out of a plan with no filter | They are about half of a manifest's bytes, but engines and compaction take them from any plan. Not built |
+| Leave the bounds out of a plan with no filter | They are a third to a half of a manifest's bytes, but engines and compaction take them from any plan. Not built |
 
 ## What is left
 
 - **A read takes 1.6 ms of its reader's processor, as before.** The profile is flat. Allocation, copying and MessagePack have about 5% each, key agreements 2%, and building a hot table's files 5%. Inlining that last gained nothing that these runs can show.
 - **A first read misses its 220 ms,** and so does a snapshot, which reads its heads two or three times.
-- **A hot table's plan is about 50 bytes for each small file.** So its readers' bytes grow with the square of the load, until files are merged sooner.
+- **A hot table's plan is about 40 bytes for each small file.** So its readers' bytes grow with the square of the load, until files are merged sooner.
 - **The hottest table's subscribers were left alone.** Their rows already come from the store, and not through a relay.
 - With no relay alive, a pin is still looked up in the lake's whole root.

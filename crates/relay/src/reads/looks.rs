@@ -13,6 +13,7 @@ use crate::sharing::{Sharing, Until};
 /// Looks at one log overlap, so that a caller seldom waits for an earlier one to end.
 pub(super) const LOOKS_AT_ONCE: usize = 8;
 /// But each look at a log that another process writes fetches all its new segments, and their receipts.
+/// So readers have fewer of those.
 const UNHELD_LOOKS_AT_ONCE: usize = 2;
 /// A look that so many calls wait for begins early.
 const CROWD: u32 = 6;
@@ -74,7 +75,8 @@ impl Looks {
         if let Some((head, true)) = self.open_for(log, caller).await? {
             return Ok(head);
         }
-        let looks = if log.is_held() { &self.looks } else { &self.unheld_looks };
+        let is_prompt = log.is_held() || caller != Caller::Reader;
+        let looks = if is_prompt { &self.looks } else { &self.unheld_looks };
         let (key, log) = ((log.id(), caller), log.clone());
         let look = async move {
             match caller {

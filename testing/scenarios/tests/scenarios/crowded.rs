@@ -232,7 +232,6 @@ fn a_crowds_looks_at_a_log_that_another_process_writes_fetch_each_segment_only_a
             }
         };
         join_all(crowd.iter().map(read)).await;
-        println!("GETS {} for {}", gets.load(Relaxed), version(&crowd[0]).await);
         at_most(750, gets.load(Relaxed), "gets of segments in five seconds")
     });
 }
