@@ -153,3 +153,39 @@ fn nobody_waits_three_seconds_when_a_third_of_the_relays_freeze() {
         commits.and(at_most(3000, reads.into_iter().max().unwrap(), "ms for a read"))
     });
 }
+
+#[test]
+fn a_caller_of_a_large_lake_reads_few_beacons_however_many_relays_are_behind() {
+    crate::meets_its_limit_on(1..3, async |seed| {
+        let mix = Mix { writers: 20, width: 1, ..PAIRS };
+        let load = Load::start(World::new(Profile::S3, seed), &TWELVE, mix).await;
+        let wires = load.world.wires.clone();
+        tokio::spawn(async move {
+            loop {
+                TWELVE.iter().for_each(|address| wires.relay(address).fall_behind());
+                sleep(MS * 100).await;
+            }
+        });
+        let callers = Vec::from_iter((0..20).map(|_| load.world.newcomer()));
+        join_all(callers.iter().map(|me| me.append(&load.tables[..1]))).await;
+        sleep(SECOND).await;
+        let beacons = Arc::new(AtomicU64::new(0));
+        for me in &callers {
+            let beacons = beacons.clone();
+            me.bucket.script(move |_, key| {
+                beacons.fetch_add(key.starts_with("lake/permits").into(), Relaxed);
+                None
+            });
+        }
+        load.world.wires.delay(SECOND);
+        let append = async |(me, table): (&Process, _)| {
+            me.logs.objects().pause(SECOND * 2).await;
+            me.append(&[table]).await.unwrap()
+        };
+        let calls = callers.iter().flat_map(|me| load.tables[..12].iter().map(move |it| (me, *it)));
+        let began = Instant::now();
+        join_all(calls.map(append)).await;
+        let each = 3 + began.elapsed().as_secs() / 3;
+        at_most(20 * each, beacons.load(Relaxed), &format!("gets in {:?}", began.elapsed()))
+    });
+}
