@@ -25,7 +25,7 @@ The waste was all in the lake log, in labels, and in what overload adds.
 | Each read of a pin fetched the pin's label, twice. That is one key, for a fifth of all reads | The guess comes from the handle's last lookup, or from a relay's memory. A handle also keeps the pin's snapshot |
 | Each relay looked at the lake log to confirm a name, and so read all its segments and receipts | It asks the lake log's relay, which holds that log, in one call for all who wait |
 | Looks at a log began 40 ms apart on any busy relay | 10 ms, if six calls are waiting and the log is held |
-| Eight looks at a log that another process writes were under way at once, and each fetched all its new segments | Two |
+| Eight looks at a log that another process writes were under way at once, and each fetched all its new segments | Two, for readers. With writers' too, a test of sick relays missed its limit on one seed of 27 |
 | Relays sent every piece of every manifest | Beyond 48 MiB a second, long ranges come from the bucket |
 | A beacon was one key | It has a copy for every two relays, each under its own prefix |
 | A late roster, or 350 ms of silence, sent a new process to the lake's root | In a large lake it waits for the roster, and gives three relays 2 s |
