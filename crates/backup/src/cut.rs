@@ -43,7 +43,11 @@ impl Search<'_> {
     pub fn consider(&mut self, segment: &Segment) -> bool {
         let Self { cut, state, end } = self;
         let is_open = *end == Some(state.position)
-            && state.open_parts().any(|it| cut.leaves_open(state, it, &[]));
+            && state
+                .queue
+                .undecided()
+                .chain(state.open_parts())
+                .any(|it| cut.leaves_open(state, it, &[]));
         match cut.judge(segment) {
             Fate::Beyond => {
                 end.take_if(|_| cut.is_raised && segment.time <= cut.time);
@@ -63,7 +67,7 @@ impl Cut {
         Search { cut: self, state: state.clone(), end: Some(state.position) }
     }
 
-    /// Whether an open part may be committed, and lack its place in this state (R21). The lake log may
+    /// Whether an open or floating part may be committed, and lack its place in this state (R21, R26). The lake log may
     /// have forgotten its verdict, which can then be among the `old`.
     pub fn leaves_open(&self, state: &State, entry: &Entry, old: &[Verdict]) -> bool {
         let has_place = |it: &Verdict| entry.place_by(it).is_some_and(|at| at <= state.position);
@@ -71,9 +75,9 @@ impl Cut {
             Some((_, None)) => false,
             Some((_, Some(Answer::Decided(verdict)))) => !has_place(&verdict),
             Some((part, _)) => !old.iter().any(|it| it.decides(part) && has_place(it)),
-            None => true,
+            None => entry.is_open(),
         };
-        entry.is_open() && lacks_place && self.may_commit(entry)
+        (entry.is_open() || entry.floats()) && lacks_place && self.may_commit(entry)
     }
 
     /// Only the order of writes rests on the times here. That transactions are whole does not.
@@ -153,7 +157,8 @@ mod tests {
         let log = [segment(1, 5, Some(part)), segment(2, 20, None), segment(3, 30, None)];
         for place in 1..=3 {
             let places = [(TableId(1), place)].into();
-            let ruling = Ruling::Commit { time: Time(40), naming: None, places };
+            let ruling =
+                Ruling::Commit { time: Time(40), naming: None, places, afloat: Arc::default() };
             let verdict =
                 Verdict { txn: TxnId { request: id(1), attempt: 0 }, position: 1, ruling };
             let mut lake = State::default();

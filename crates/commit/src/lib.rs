@@ -41,6 +41,7 @@ mod send;
 mod sent;
 mod transaction;
 mod undrop;
+mod verdicts;
 mod waits;
 mod worker;
 mod writer;

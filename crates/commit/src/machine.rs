@@ -68,19 +68,22 @@
 //! never change, so the machine uses one as soon as it is told, and *notes* it in its next segment.
 //! An *open* part lets other writes go ahead of it. Its ticket is the one answer that rests on more than
 //! the confirmed head: the machine *promises* that nothing more will pass. [`Openings`] has the argument.
+//! A *floating* part gets its place from the lake log, which may also say that its verdict will come later.
+//! That is as true for good as a verdict is, and is used and noted in the same way.
 
-use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_format::{
-    Admission, Answer, Catalog, Change, Commit, Entry, Error, FileName, Lane, Openings, Position,
-    Question, Record, Request, Segment, State, Time, TxnId, Undecided, Verdict, Write, admit,
+    Admission, Answer, Catalog, Change, Commit, Entry, Error, FileName, Landed, Lane, Openings,
+    Position, Question, Record, Request, Segment, State, TableId, Time, TxnId, Undecided, Verdict,
+    Write, admit,
 };
 use ledgerline_log::{Floors, Head};
 
 use crate::load::{Load, MOST_CARRIED_BYTES};
+use crate::verdicts::Verdicts;
 
 /// Stands for a waiting request. Two copies of one request have different numbers.
 pub type Number = u64;
@@ -219,7 +222,9 @@ pub struct Machine {
     /// Those whose files are in a pack, with where they begin.
     packed: BTreeMap<Number, (FileName, u64)>,
     /// The verdicts that it knows, for parts that the log has as undecided.
-    verdicts: BTreeMap<TxnId, Verdict>,
+    verdicts: Verdicts,
+    /// The confirmed head's state, as it will be once it has noted them.
+    noted: Option<State>,
     openings: Openings,
     /// Whether the claim under way lets a write pass an open part, whose ticket must wait for it.
     is_passing: bool,
@@ -290,23 +295,27 @@ impl Machine {
         self.in_flight.is_some()
     }
 
-    /// The tip's parts whose verdicts it does not know, each with the time of its segment.
-    pub fn undecided(&self) -> impl Iterator<Item = (Undecided, Time)> {
+    /// The state of the confirmed head, with all the verdicts that it knows.
+    pub fn noted(&self) -> Option<&State> {
+        self.noted.as_ref()
+    }
+
+    /// The tip's parts whose verdicts it does not know.
+    pub fn undecided(&self) -> impl Iterator<Item = &Entry> {
         let queue = self.tip.iter().flat_map(|tip| tip.state.queue.undecided());
-        let parts = queue.filter_map(|entry| Some((entry.undecided()?, entry.time)));
-        parts.filter(|(part, _)| self.verdict_on(*part).is_none())
+        queue.filter(|entry| self.verdicts.on(entry).is_none_or(|it| !it.is_final()))
     }
 
     /// Whether it knows verdicts that the tip has yet to note.
     pub fn has_notes(&self) -> bool {
-        self.tip.as_ref().is_some_and(|tip| self.notes_for(&tip.state).next().is_some())
+        self.tip.as_ref().is_some_and(|tip| self.verdicts.notes_for(&tip.state).next().is_some())
     }
 
     /// Whether an answer waits for a segment that closes a part of the tip (R21).
     pub fn must_close(&self) -> bool {
         let Some(Head { state, .. }) = self.tip() else { return false };
         let has_no_place = |entry: &Entry| {
-            let verdict = entry.undecided().and_then(|part| self.verdict_on(part));
+            let verdict = self.verdicts.on(entry);
             verdict.is_some_and(|it| entry.place_by(it).is_none_or(|at| at > state.position))
         };
         state.open_parts().any(has_no_place)
@@ -337,11 +346,10 @@ impl Machine {
     }
 
     fn answer(&mut self) {
-        let Some(confirmed) = &self.confirmed else { return };
-        let state = self.with_notes(&confirmed.state);
+        let Some(state) = &self.noted else { return };
         self.requests.retain(|number, request| {
             let mut promise =
-                || self.openings.promise(&state, closing(request)?, request.is_brief());
+                || self.openings.promise(state, closing(request)?, request.is_brief());
             let answer = state.answer(request).or_else(|| promise().map(Answer::Placed));
             let Some(answer) = answer else { return true };
             self.actions.push_back(Action::Answer(*number, answer));
@@ -390,14 +398,20 @@ impl Machine {
             return self.actions.push_back(Action::Fail(error));
         }
         let open = self.openings.stay_open(&tip.state, &self.closings(&tip.state).collect());
-        let mut next = NextSegment::on(tip, &plan, self.process, open);
+        let requests = plan.requests.iter().filter_map(|it| self.requests.get(it).map(Arc::as_ref));
+        let mut next =
+            NextSegment::on(tip, &plan, self.process, open, tip.state.landings(requests));
         // The lake log drops old verdicts as its segments' times pass, and a request about one of those
         // is then answered "forgotten". So a segment that drops any is worth writing, even if empty.
         let has_forgotten = next.head.state.catalog.horizon() > tip.state.catalog.horizon();
-        for verdict in self.notes_for(&tip.state) {
+        for verdict in self.verdicts.notes_for(&tip.state) {
             next.push(Record::Note(verdict.clone()));
         }
         let notes = next.segment.records.len();
+        let has_landings = !next.segment.landed.is_empty();
+        if has_landings && let Some(requirement) = next.head.state.requirement_for_landings() {
+            next.push(requirement);
+        }
         if plan.is_copy && self.won.is_none() {
             next.push_verdicts(Catalog::abort_waiting);
         }
@@ -408,7 +422,7 @@ impl Machine {
 
         let Some(tip) = &self.tip else { return };
         let (segment, head) = next.finish(tip);
-        if plan.even_if_empty || has_forgotten || segment.records.len() > notes {
+        if plan.even_if_empty || has_forgotten || has_landings || segment.records.len() > notes {
             // A hold is good for one claim only. If that one seems to fail it may still have landed,
             // and cleanup does not keep a position that the holder itself filled. So a second claim
             // could find the position trimmed and empty, win it, and be believed.
@@ -516,7 +530,7 @@ impl Machine {
         if self.confirmed().is_some_and(|confirmed| confirmed.state.segment == tip.state.segment) {
             return;
         }
-        let state = self.with_notes(&tip.state);
+        let state = self.verdicts.applied_to(&tip.state);
         if self.requests.values().any(|request| state.answer(request).is_some())
             || self.closings(&state).any(|txn| self.openings.may_promise(&state, txn))
         {
@@ -568,6 +582,7 @@ impl Machine {
 
     fn raise_confirmed(&mut self, head: Arc<Head>) {
         if self.confirmed().is_none_or(|confirmed| is_ahead(&head, confirmed)) {
+            self.noted = Some(self.verdicts.applied_to(&head.state));
             (self.confirmed, self.has_news) = (Some(head), true);
         }
     }
@@ -575,41 +590,22 @@ impl Machine {
     // Verdicts.
 
     fn learn(&mut self, verdicts: impl IntoIterator<Item = Verdict>) {
-        self.verdicts.extend(verdicts.into_iter().map(|verdict| (verdict.txn, verdict)));
-        self.has_news = true;
-    }
-
-    fn verdict_on(&self, part: Undecided) -> Option<&Verdict> {
-        self.verdicts.get(&part.txn).filter(|verdict| verdict.decides(part))
-    }
-
-    /// The verdicts that it knows and `state` has yet to note.
-    fn notes_for(&self, state: &State) -> impl Iterator<Item = &Verdict> {
-        state.undecided().filter_map(|part| self.verdict_on(part))
-    }
-
-    /// `state` as it will be once it has noted them.
-    fn with_notes<'a>(&self, state: &'a State) -> Cow<'a, State> {
-        let mut noted = Cow::Borrowed(state);
-        for verdict in self.notes_for(state) {
-            noted.to_mut().note(verdict, &mut Vec::<Commit>::new());
+        for verdict in verdicts {
+            self.noted.iter_mut().for_each(|state| state.note(&verdict, &mut Vec::<Commit>::new()));
+            self.verdicts.learn(verdict);
         }
-        noted
+        self.has_news = true;
     }
 
     /// Keeps only the verdicts that a head or a request has a use for. Any can be looked up again.
     fn forget_verdicts(&mut self) {
-        if self.verdicts.is_empty() {
-            return;
-        }
-        let heads = self.tip().into_iter().chain(self.confirmed());
+        let heads = self.tip.iter().chain(self.confirmed.as_deref());
         let queued = heads.flat_map(|head| head.state.undecided()).map(|part| part.txn);
         let asked = self.requests.values().filter_map(|request| match **request {
             Request::Outcome(txn, _) => Some(txn),
             _ => None,
         });
-        let useful = BTreeSet::from_iter(queued.chain(asked));
-        self.verdicts.retain(|txn, _| useful.contains(txn));
+        self.verdicts.thin(queued.chain(asked));
     }
 }
 
@@ -622,7 +618,13 @@ struct NextSegment {
 }
 
 impl NextSegment {
-    fn on(tip: &Head, plan: &Plan, process: u64, open: u32) -> Self {
+    fn on(
+        tip: &Head,
+        plan: &Plan,
+        process: u64,
+        open: u32,
+        landed: Vec<(TableId, Landed)>,
+    ) -> Self {
         let segment = Segment {
             position: tip.state.position + 1,
             id: plan.id,
@@ -639,6 +641,7 @@ impl NextSegment {
             polled_lanes: plan.notice.polled_lanes,
             cursors: plan.notice.cursors.clone(),
             open,
+            landed,
             records: Vec::new(),
             object: None,
             is_first_format: false,

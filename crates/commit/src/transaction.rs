@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use futures::future::{join_all, try_join_all};
+use ledgerline_format::feature::FLOATING_PARTS;
 use ledgerline_format::{
     Answer, Ending, Error, LogId, Naming, Part, Position, Proposal, Request, Result, Ticket,
     Transaction, TxnId, Undecided, Verdict, Write,
@@ -49,6 +50,8 @@ struct Job<'a, 'b> {
     is_brief: bool,
     /// Whether its parts may be open. An inspection needs them to have their places.
     may_open: bool,
+    /// Whether they may float instead.
+    may_float: bool,
 }
 
 impl Writer {
@@ -95,7 +98,15 @@ impl Writer {
         delivery: &Delivery,
     ) -> Result<Ending> {
         let (mut attempt, laps) = (0, &Laps::new(txn.writes.len()));
-        let job = Job { txn, inspection, delivery, laps, is_brief: false, may_open: false };
+        let job = Job {
+            txn,
+            inspection,
+            delivery,
+            laps,
+            is_brief: false,
+            may_open: false,
+            may_float: false,
+        };
         loop {
             if inspection.is_none()
                 && let Some(ending) = self.offer(job).await?
@@ -123,8 +134,11 @@ impl Writer {
     /// abort it is offered to the lake log's relay, which makes an attempt before it offers it on.
     async fn coordinate(&self, txn: &Transaction, laps: &Laps) -> Result<Option<Ending>> {
         let (mut attempt, delivery) = (0, &Delivery::default());
-        let may_open = self.should_open() && txn.naming.is_none();
-        let job = Job { txn, inspection: Checks::NONE, delivery, laps, is_brief: true, may_open };
+        let may_float =
+            self.should_float() && txn.naming.is_none() && txn.features.has(FLOATING_PARTS);
+        let may_open = self.should_open() && txn.naming.is_none() && !may_float;
+        let inspection = Checks::NONE;
+        let job = Job { txn, inspection, delivery, laps, is_brief: true, may_open, may_float };
         loop {
             let (mut ending, was_placed) = self.try_once(job, &mut attempt).await?;
             if ending.is_none() && txn.is_hollow() {
@@ -183,11 +197,11 @@ impl Writer {
         if answers.iter().any(|answer| matches!(answer, Answer::Open(_))) {
             Box::pin(self.close_in_turn(job, &sending, &mut answers)).await?;
         }
-        let is_placed = |answer: &Answer| matches!(answer, Answer::Placed(_));
+        let is_placed = |answer: &Answer| answer.ticket().is_some();
         let was_placed = answers.iter().any(is_placed);
 
         let (verdict, may_commit) = loop {
-            let tickets: Vec<Ticket> = answers.iter().filter_map(ticket).collect();
+            let tickets: Vec<Ticket> = answers.iter().filter_map(Answer::ticket).cloned().collect();
             if tickets.is_empty() {
                 return Ok((answers, was_placed));
             }
@@ -229,7 +243,7 @@ impl Writer {
 
         let answers =
             try_join_all(tables.iter().zip(answers).map(async |(&table, answer)| match answer {
-                Answer::Placed(_) => {
+                Answer::Placed(_) | Answer::Afloat(_) => {
                     let outcome = Request::Outcome(id, verdict.clone());
                     self.ask(table.into(), outcome).await
                 }
@@ -271,17 +285,18 @@ impl Writer {
     /// Sends all its parts at once.
     async fn place(
         &self,
-        Job { txn, delivery, laps, is_brief, may_open, .. }: Job<'_, '_>,
+        Job { txn, delivery, laps, is_brief, may_open, may_float, .. }: Job<'_, '_>,
         part: &Part,
         follows: &[Option<TxnId>],
     ) -> Result<Vec<Answer>> {
         let (writes, began) = (txn.writes.iter().cloned().enumerate(), Instant::now());
         try_join_all(writes.map(|(index, (table, action, basis))| {
             let follows = follows.get(index).copied().flatten();
-            let part = Part { open_in: may_open.then_some(table), ..part.clone() };
+            let (open_in, floats_in) = (may_open.then_some(table), may_float.then_some(table));
+            let part = Part { open_in, floats_in, ..part.clone() };
             let write = Write { follows, is_brief, ..txn.write(action, basis, Some(part)) };
             self.submit(table.into(), Request::Write(write), delivery).inspect_ok(move |answer| {
-                if let Answer::Placed(_) | Answer::Open(_) = answer {
+                if let Answer::Placed(_) | Answer::Afloat(_) | Answer::Open(_) = answer {
                     laps.note_part(began.elapsed());
                 }
             })
@@ -320,7 +335,7 @@ impl Writer {
         };
         tokio::select! {
             biased;
-            answer = self.submit(LogId::Lake, Request::Propose(proposal), delivery) => answer,
+            answer = self.submit(LogId::Lake, Request::propose(proposal), delivery) => answer,
             never = clear_the_way => never,
         }
     }
@@ -340,13 +355,6 @@ impl Writer {
     /// A part's verdict, which is abort unless it had one. None if the lake has forgotten.
     pub(crate) async fn abort(&self, part: Undecided) -> Result<Option<Verdict>> {
         Ok(verdict(self.ask(LogId::Lake, Request::Abort(part)).await?))
-    }
-}
-
-fn ticket(answer: &Answer) -> Option<Ticket> {
-    match answer {
-        Answer::Placed(ticket) => Some(ticket.clone()),
-        _ => None,
     }
 }
 

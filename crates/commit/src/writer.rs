@@ -39,6 +39,9 @@ pub struct Options {
     /// A server offers to open parts (R21) while it coordinates so many transactions at once. With fewer,
     /// that only delays them: see journal/closing-parts.md. A test lowers it, to open parts at any rate.
     pub opens_among: usize,
+    /// A server offers to float parts (R26) once it has coordinated so many transactions at once. That
+    /// shuts older releases out of their tables, so a lake that has no need of it is spared.
+    pub floats_among: usize,
     /// Who history says made this process's own commits.
     pub author: Option<Author>,
     /// How its committers read the keys of appended rows. Without it, the writers that mind those must.
@@ -53,6 +56,7 @@ impl Default for Options {
             checkpoint_every: 32,
             is_server: false,
             opens_among: 8,
+            floats_among: 8,
             author: None,
             read_keys: None,
             pack_bytes,

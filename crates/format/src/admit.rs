@@ -62,11 +62,16 @@ pub fn admit(state: &State, tail: &Tail, request: &Request) -> Admission {
         return Admission::Logged;
     }
     match request {
-        Request::Close { .. } | Request::Outcome(..) | Request::Coordinate(_) => Admission::Logged,
-        Request::Propose(proposal) if state.catalog.is_waiting(proposal.subject.txn) => {
+        Request::Close { .. }
+        | Request::Outcome(..)
+        | Request::Pass(_)
+        | Request::Coordinate(_) => Admission::Logged,
+        Request::Propose(it) | Request::ProposeAfloat(it)
+            if state.catalog.is_waiting(it.subject.txn) =>
+        {
             Admission::Logged
         }
-        Request::Propose(proposal) => {
+        Request::Propose(proposal) | Request::ProposeAfloat(proposal) => {
             Admission::Append(state.catalog.consider(proposal, state.position, state.time))
         }
         Request::Abort(part) => {
@@ -89,7 +94,10 @@ pub fn admit(state: &State, tail: &Tail, request: &Request) -> Admission {
                     *change = change.accepted(&state.table, write.basis.is_some());
                 }
                 if let Some(part) = &mut part {
-                    part.open_in = part.open_in.filter(|_| state.may_open(tail, write, &action));
+                    let may_move = state.may_be_passed(write, &action);
+                    part.floats_in = part.floats_in.filter(|_| may_move);
+                    let may_open = may_move && part.floats_in.is_none();
+                    part.open_in = part.open_in.filter(|_| may_open && state.would_open(tail));
                     part.open = None;
                 }
                 let time = (after >= state.time).then(|| after.next());

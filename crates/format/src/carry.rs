@@ -299,7 +299,11 @@ fn carrying(frame: &[u8], contents: &[Bytes]) -> Bytes {
 
 impl Framed for Segment {
     const KIND: u8 = b'S';
-    const VERSIONS: RangeInclusive<u8> = 1..=2;
+    const VERSIONS: RangeInclusive<u8> = 1..=3;
+
+    fn version(&self) -> u8 {
+        if self.floats_parts() { 3 } else { 2 }
+    }
 
     #[inline(never)]
     fn from_body(body: &[u8]) -> Result<Self, DecodeError> {

@@ -14,11 +14,12 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use self::turns::{Standing, Turns};
+use crate::floating::Reached;
 use crate::grants::Grants;
 use crate::tenure::Tenures;
 use crate::{
-    Answer, Error, Position, Record, Refusal, RequestId, Result, TableId, Ticket, Time, TxnId,
-    Undecided, Version, is_valid_name, pairs,
+    Answer, Berth, Error, Landed, Position, Record, Refusal, RequestId, Result, TableId, Ticket,
+    Time, TxnId, Undecided, Version, is_valid_name, pairs,
 };
 
 /// A verdict is remembered for at least this long.
@@ -73,6 +74,9 @@ pub struct Proposal {
     /// Each [`Ticket::place`].
     #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
     pub places: Arc<[(TableId, Position)]>,
+    /// Each [`Ticket::landed`].
+    #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
+    pub afloat: Arc<[(TableId, Landed)]>,
 }
 
 impl Proposal {
@@ -91,7 +95,9 @@ impl Proposal {
         let untimed = tickets.iter().map(|ticket| ticket.untimed).max().unwrap_or(0);
         let places = tables.iter().zip(tickets).filter_map(|(at, it)| Some((*at, it.place?)));
         let places = places.collect();
-        Self { subject: Undecided { txn, since }, tables, ahead, time, untimed, naming, places }
+        let afloat = tables.iter().zip(tickets).filter_map(|(at, it)| Some((*at, it.landed?)));
+        let (subject, afloat) = (Undecided { txn, since }, afloat.collect());
+        Self { subject, tables, ahead, time, untimed, naming, places, afloat }
     }
 
     /// Whether it leaves out parts, for which the commit verdicts of those that it names must vouch.
@@ -127,9 +133,10 @@ impl Verdict {
 }
 
 impl Ruling {
-    /// A commit none of whose parts is open.
+    /// A commit none of whose parts is open or floats.
     pub fn commit(time: Time, naming: Option<Naming>) -> Self {
-        Self::Commit { time, naming: naming.map(Box::new), places: Arc::default() }
+        let (places, afloat) = Default::default();
+        Self::Commit { time, naming: naming.map(Box::new), places, afloat }
     }
 }
 
@@ -147,11 +154,17 @@ pub enum Ruling {
         /// For each table in which its part may be open, the position from which it has its place (R21).
         #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
         places: Arc<[(TableId, Position)]>,
+        /// The places of its floating parts (R26).
+        #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
+        afloat: Arc<[Berth]>,
     },
     /// No part is a commit, and another attempt may be made.
     Abort,
     /// No part is a commit, and that is final.
     Refuse(Refusal),
+    /// There is none yet, and a floating part will get no earlier place than this. No record of the
+    /// lake log says so: it is [worked out](Catalog::later) for one table.
+    Later(Position),
 }
 
 /// A name for one pinned version of each of several tables.
@@ -220,6 +233,9 @@ pub struct Catalog {
     verdicts: OrdMap<TxnId, Verdict>,
     #[serde(with = "pairs")]
     waiting: OrdMap<TxnId, Proposal>,
+    /// How far each table has landed that has lately had floating parts.
+    #[serde(default, with = "pairs", skip_serializing_if = "OrdMap::is_empty")]
+    pub(crate) reached: OrdMap<TableId, Reached>,
     #[serde(skip)]
     turns: Turns,
     /// The position of the newest forgotten verdict.
@@ -285,9 +301,12 @@ impl Catalog {
         let lowest = positions.get(positions.len().saturating_sub(ABRIDGED_VERDICTS)).copied();
         let left_out = positions.into_iter().rfind(|position| Some(*position) < lowest);
         let verdicts = self.verdicts.values().filter(|verdict| Some(verdict.position) >= lowest);
+        let horizon = self.horizon.max(left_out.unwrap_or(0));
+        let reached = self.reached.iter().filter(|(_, (_, at))| *at > horizon);
         Self {
             verdicts: verdicts.map(|verdict| (verdict.txn, verdict.clone())).collect(),
-            horizon: self.horizon.max(left_out.unwrap_or(0)),
+            reached: reached.map(|(table, it)| (*table, *it)).collect(),
+            horizon,
             generation: self.generation,
             time: self.time,
             ..Self::default()
@@ -332,10 +351,11 @@ impl Catalog {
             Some(refusal) => Ruling::Refuse(refusal),
             None => {
                 // Each commit without a time yet may take the microsecond after the one before.
-                let room = Duration::from_micros(u64::from(proposal.untimed) + 1);
-                let time = now.max(proposal.time.max(self.time) + room);
+                let mut bound = (proposal.time.max(self.time), proposal.untimed);
+                let afloat = self.berths(proposal, &mut bound);
+                let time = now.max(bound.0 + Duration::from_micros(u64::from(bound.1) + 1));
                 let (naming, places) = (proposal.naming.clone(), proposal.places.clone());
-                Ruling::Commit { time, naming: naming.map(Box::new), places }
+                Ruling::Commit { time, naming: naming.map(Box::new), places, afloat }
             }
         };
         let verdict = Verdict { txn: proposal.subject.txn, position, ruling };
@@ -386,6 +406,7 @@ impl Catalog {
         self.verdicts.insert(verdict.txn, verdict.clone());
         self.place(verdict.txn);
         self.wake_watchers(verdict.txn);
+        self.note_berths(verdict);
         let Ruling::Commit { time, naming, .. } = &verdict.ruling else { return };
         self.time = *time;
         let Some(naming) = naming else { return };
@@ -437,6 +458,7 @@ impl Catalog {
         let horizon = old.fold(self.horizon, Position::max);
         pairs::retain(&mut self.verdicts, |verdict| verdict.position >= first);
         pairs::retain(&mut self.waiting, |proposal| proposal.subject.since >= horizon);
+        pairs::retain(&mut self.reached, |(_, at)| *at > horizon);
         self.horizon = horizon;
         self.generation = (position, now);
         self.build_turns();

@@ -19,7 +19,7 @@ use zstd::zstd_safe::{
 use crate::inflation;
 
 /// The highest version of any frame that this release reads.
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = 3;
 
 const MAGIC: &[u8; 4] = b"LDGL";
 pub(crate) const HEADER_BYTES: usize = 11;
@@ -47,8 +47,13 @@ thread_local! {
 pub trait Framed: Serialize + DeserializeOwned {
     /// Tells it from the other kinds.
     const KIND: u8;
-    /// The versions of its frame that this release reads. It writes the last.
+    /// The versions of its frame that this release reads.
     const VERSIONS: RangeInclusive<u8> = 1..=1;
+
+    /// The version that it is written in.
+    fn version(&self) -> u8 {
+        *Self::VERSIONS.end()
+    }
 
     /// Reads a body that has been unpacked.
     fn from_body(body: &[u8]) -> Result<Self, DecodeError> {
@@ -113,7 +118,7 @@ pub fn encode_padded<T: Framed>(value: &T, length: usize) -> Bytes {
         body.extend([SKIPPABLE, padding as u32].map(u32::to_le_bytes).as_flattened());
     }
     body.resize(body.len() + padding, 0);
-    frame(&[*T::VERSIONS.end(), T::KIND, packing], &[&body])
+    frame(&[value.version(), T::KIND, packing], &[&body])
 }
 
 fn pack(plain: &[u8]) -> Option<Vec<u8>> {
@@ -283,7 +288,6 @@ pub use kinds;
 
 kinds! {
     b'O' => crate::Late,
-    b'R' => crate::Root [1..=2],
     b'G' => crate::WriteSet,
     b'F' => crate::Floor [1..=2],
     b'H' => crate::Hint,
@@ -299,6 +303,20 @@ kinds! {
     b'U' => crate::SetEdit,
     b'j' => crate::SupersededAt,
     b'P' => crate::Pinned,
+}
+
+impl Framed for crate::Root {
+    const KIND: u8 = b'R';
+    const VERSIONS: RangeInclusive<u8> = 1..=3;
+
+    fn version(&self) -> u8 {
+        if self.state.queue.floating() > 0 { 3 } else { 2 }
+    }
+
+    #[inline(never)]
+    fn from_body(body: &[u8]) -> Result<Self, DecodeError> {
+        from_body(body)
+    }
 }
 
 #[cfg(test)]

@@ -18,6 +18,9 @@ pub const UNDROP: &str = "undrop";
 /// A reader feature of a table's log: writes go ahead of parts that are open until they are closed (R21).
 pub const PASSING_WRITES: &str = "passing-writes";
 
+/// A reader feature of a table's log, and a writer feature of the lake's: verdicts place parts (R26).
+pub const FLOATING_PARTS: &str = "floating-parts";
+
 /// A writer feature that a table's log may require: resolves say when their rows were superseded.
 pub const DATED_RESOLVES: &str = "dated-resolves";
 
@@ -48,6 +51,7 @@ const KNOWN: &[&str] = &[
     GRANTS,
     SHARDED_RESOLVES,
     STOPPED_JOBS,
+    FLOATING_PARTS,
     UNDROP,
     "offsets",
     "carried-files",
@@ -72,11 +76,13 @@ impl Features {
         KNOWN.iter().zip(self.0).filter_map(|(name, is_known)| is_known.then_some(*name))
     }
 
+    /// Whether it has this one.
+    pub fn has(self, feature: &str) -> bool {
+        self.names().any(|name| name == feature)
+    }
+
     fn first_lacking<'a>(self, needed: impl IntoIterator<Item = &'a String>) -> Option<&'a str> {
-        needed
-            .into_iter()
-            .map(String::as_str)
-            .find(|needed| !self.names().any(|name| name == *needed))
+        needed.into_iter().map(String::as_str).find(|needed| !self.has(needed))
     }
 
     /// A feature that a writer of this table must know, and that is not among these.

@@ -81,6 +81,13 @@ pub enum LogId {
     Table(TableId),
 }
 
+impl LogId {
+    /// Its table, unless it is the lake log.
+    pub fn table(self) -> Option<TableId> {
+        if let Self::Table(table) = self { Some(table) } else { None }
+    }
+}
+
 impl From<TableId> for LogId {
     fn from(table: TableId) -> Self {
         Self::Table(table)

@@ -25,6 +25,7 @@ mod definition;
 mod digest;
 mod error;
 pub mod feature;
+mod floating;
 pub mod grants;
 mod guard;
 mod ids;
@@ -87,6 +88,7 @@ pub use definition::{
 pub use digest::Digest;
 pub use error::{CommitId, CommitKind, Error, Result};
 pub use feature::Features;
+pub use floating::{Berth, Landed, Passage};
 pub use guard::Guard;
 pub use ids::{
     ClientId, ColumnId, FileId, FileName, LogId, Position, RequestId, RowId, TableId, Time, TxnId,

@@ -12,11 +12,12 @@
 mod promises;
 mod timed;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 pub use self::promises::Openings;
 pub use self::timed::Opening;
-use crate::feature::PASSING_WRITES;
+use crate::feature::{FLOATING_PARTS, PASSING_WRITES};
 use crate::queue::{Slot, Topic};
 use crate::upgrade::Required;
 use crate::{
@@ -43,8 +44,11 @@ impl Entry {
         self.part.as_ref()?.open_in
     }
 
-    /// If it is open and this verdict commits it: the position by which all had landed that goes ahead.
+    /// If it is open or floats, and this verdict commits it: the position by which all had landed that goes ahead.
     pub fn place_by(&self, verdict: &Verdict) -> Option<Position> {
+        if let Some(table) = self.floats_in() {
+            return verdict.berth_in(table);
+        }
         let (Ruling::Commit { places, .. }, table) = (&verdict.ruling, self.open_in()?) else {
             return None;
         };
@@ -87,13 +91,34 @@ impl State {
         self.is_queued(txn.request) && attempts.any(|(_, it)| it.is_open() && it.txn() == Some(txn))
     }
 
-    /// The record that must come before `next` in this segment, if that opens the log's first part.
+    /// The record that must come before `next` in this segment, if that is the log's first to need a feature.
     pub fn requirement_for(&self, next: &Record) -> Option<Record> {
-        let Record::Accepted { part: Some(part), .. } = next else { return None };
-        part.open_in.filter(|_| !self.has_opened_parts())?;
+        let is_afloat = match next {
+            Record::Accepted { part: Some(part), .. } => {
+                let feature = part.floats_in.map(|_| FLOATING_PARTS);
+                let feature = feature.or(part.open_in.map(|_| PASSING_WRITES))?;
+                return self.requirement(feature, |it| &mut it.reader_features);
+            }
+            Record::Proposal(proposal) => !proposal.afloat.is_empty(),
+            Record::Verdict(verdict, _) => !verdict.berths().is_empty(),
+            _ => false,
+        };
+        is_afloat.then(|| self.requirement_for_landings())?
+    }
+
+    /// The same for a segment of the lake log that tells how far tables have landed (R26).
+    pub fn requirement_for_landings(&self) -> Option<Record> {
+        self.requirement(FLOATING_PARTS, |it| &mut it.writer_features)
+    }
+
+    fn requirement(
+        &self,
+        feature: &str,
+        list: fn(&mut Required) -> &mut BTreeSet<String>,
+    ) -> Option<Record> {
+        let mut required = (!self.required.has(feature)).then(Required::default)?;
+        list(&mut required).insert(feature.to_owned());
         let id = RequestId { stamp: self.time, client: ClientId(self.segment), sequence: 0 };
-        let required =
-            Required { reader_features: [PASSING_WRITES.to_owned()].into(), ..Required::default() };
         Some(Record::Accepted { id, action: Action::Require(required), part: None, time: None })
     }
 
@@ -101,14 +126,22 @@ impl State {
         self.required.reader_features.contains(PASSING_WRITES)
     }
 
-    /// Whether to take up the offer of a part, which is accepted as this action.
-    pub(crate) fn may_open(&self, tail: &Tail, write: &Write, action: &Action) -> bool {
-        let (Action::Change(change), Some(definition)) = (action, &self.table.definition) else {
-            return false;
-        };
+    /// Whether its table lets parts be open, or float.
+    pub fn lets_writes_pass(&self) -> bool {
+        self.table.definition.as_ref().is_some_and(|it| !it.turns_off(OPEN_PARTS))
+    }
+
+    /// Whether a part, which is accepted as this action, may be open or float.
+    pub(crate) fn may_be_passed(&self, write: &Write, action: &Action) -> bool {
+        let Action::Change(change) = action else { return false };
         // Nothing that goes ahead of it is checked against what it saw.
         let may_follow_anything = write.basis.is_none() && (change.is_blind() || change.overrules);
-        if definition.turns_off(OPEN_PARTS) || !may_follow_anything || change.redefines() {
+        self.lets_writes_pass() && may_follow_anything && !change.redefines()
+    }
+
+    /// Whether to take up the offer to open such a part.
+    pub(crate) fn would_open(&self, tail: &Tail) -> bool {
+        if self.has_floated_parts() {
             return false;
         }
         if let Some(last) = self.open_parts().next() {
@@ -127,7 +160,10 @@ impl State {
     }
 
     /// Puts an entry into the queue: ahead of the open parts if it may pass them, and behind all else.
-    pub(crate) fn enqueue(&mut self, entry: Entry) {
+    pub(crate) fn enqueue(&mut self, mut entry: Entry) {
+        if entry.floats() || self.queue.floating() > 0 {
+            entry.place = self.position;
+        }
         if entry.is_open() || entry.is_bookkeeping() || self.open_parts().next().is_none() {
             return self.queue.insert(entry, None);
         }

@@ -12,7 +12,9 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Action, Change, FileName, Part, RequestId, Time, TxnId, Undecided, Verdict};
+use crate::{
+    Action, Change, FileName, Part, Position, RequestId, Ruling, Time, TxnId, Undecided, Verdict,
+};
 
 /// A change with more new files than this is not indexed by their names, but compared with every write.
 const MOST_NAMES: usize = 16;
@@ -30,9 +32,25 @@ pub struct Entry {
     pub part: Option<Part>,
     /// That transaction's verdict, once noted.
     pub verdict: Option<Verdict>,
+    /// For a floating part, the earliest place that it can have. For what came behind one, the position
+    /// of its own segment. Otherwise 0 (R26).
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub place: Position,
+    /// For a floating part: a position at which the lake log was found to have no verdict on it, or 0.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub looked_to: Position,
+}
+
+fn is_zero(position: &Position) -> bool {
+    *position == 0
 }
 
 impl Entry {
+    /// One with no verdict, which is in no queue yet.
+    pub fn new(id: RequestId, action: Action, time: Time, part: Option<Part>) -> Self {
+        Self { id, action, time, part, verdict: None, place: 0, looked_to: 0 }
+    }
+
     /// Its transaction, if it has one.
     pub fn txn(&self) -> Option<TxnId> {
         self.part.as_ref().map(|part| TxnId { request: self.id, attempt: part.attempt })
@@ -44,17 +62,33 @@ impl Entry {
         Some(Undecided { txn: self.txn()?, since })
     }
 
+    /// The topics that can change while it is queued.
+    fn standing(&self) -> [Option<Topic>; 5] {
+        let is_adrift = self.floats() && self.verdict.is_none();
+        let moored = match self.verdict.as_ref().map(|it| &it.ruling) {
+            Some(Ruling::Commit { time, .. }) if self.floats() => Some(Topic::Moored(*time)),
+            _ => None,
+        };
+        [
+            self.undecided().map(|_| Topic::Undecided),
+            self.is_open().then_some(Topic::Open),
+            is_adrift.then_some(Topic::EarliestPlace(self.place)),
+            is_adrift.then(|| Topic::UndecidedTo(self.undecided_to())),
+            moored,
+        ]
+    }
+
     fn topics(&self) -> impl Iterator<Item = Topic> {
         let change = if let Action::Change(change) = &self.action { Some(change) } else { None };
         let always = [Topic::Request(self.id.client.0), Topic::Dated(self.time)];
         let sometimes = [
-            self.undecided().map(|_| Topic::Undecided),
-            self.is_open().then_some(Topic::Open),
+            self.is_barrier().then_some(Topic::Barrier),
+            (self.place > 0 && self.part.is_none()).then_some(Topic::BehindFloating),
             matches!(self.action, Action::Nothing).then_some(Topic::ChangesNothing),
             change.filter(|it| it.redefines() || it.stops_or_resumes()).map(|_| Topic::Redefines),
         ];
         let own = change.into_iter().flat_map(|change| Topic::that_repeat(change));
-        always.into_iter().chain(sometimes.into_iter().flatten()).chain(own)
+        always.into_iter().chain(sometimes.into_iter().chain(self.standing()).flatten()).chain(own)
     }
 }
 
@@ -63,6 +97,16 @@ impl Entry {
 pub(crate) enum Topic {
     Undecided,
     Open,
+    /// No floating part passes it.
+    Barrier,
+    /// It is no part, and came behind a floating one.
+    BehindFloating,
+    /// An undecided floating part, by its [`Entry::place`].
+    EarliestPlace(Position),
+    /// The same, by [`Entry::undecided_to`].
+    UndecidedTo(Position),
+    /// A floating part that commits, by its verdict's time.
+    Moored(Time),
     /// A part that only reads its table, or renames it.
     ChangesNothing,
     /// A change that every later write waits for.
@@ -124,6 +168,7 @@ pub struct Queue {
     entries: OrdMap<Slot, Arc<Entry>>,
     index: OrdSet<(Topic, Slot)>,
     last_number: u64,
+    floating: usize,
 }
 
 impl Queue {
@@ -144,12 +189,44 @@ impl Queue {
 
     /// The entry that all others wait for.
     pub fn front(&self) -> Option<&Entry> {
-        self.entries.get_min().map(|(_, entry)| &**entry)
+        self.first().map(|(_, entry)| entry)
     }
 
     /// The parts with no verdict, in order.
     pub fn undecided(&self) -> impl Iterator<Item = &Entry> {
         self.about(Topic::Undecided).map(|(_, entry)| entry)
+    }
+
+    /// How many of its entries are floating parts.
+    pub fn floating(&self) -> usize {
+        self.floating
+    }
+
+    /// The floating parts that commit, in the order of their verdicts.
+    pub(crate) fn moored(&self) -> impl DoubleEndedIterator<Item = (Slot, &Entry)> {
+        self.between(Topic::Moored(Time::MIN), Topic::Moored(Time::MAX))
+    }
+
+    /// The earliest place that any undecided floating part can have.
+    pub(crate) fn lowest_place(&self) -> Option<Position> {
+        let mut parts = self.between(Topic::EarliestPlace(0), Topic::EarliestPlace(Position::MAX));
+        parts.next().map(|(_, entry)| entry.place)
+    }
+
+    /// The undecided floating parts that may have a verdict at this lake position, or an earlier one.
+    pub(crate) fn undecided_before(&self, at: Position) -> impl Iterator<Item = (Slot, &Entry)> {
+        self.between(Topic::UndecidedTo(0), Topic::UndecidedTo(at))
+    }
+
+    fn between(&self, from: Topic, to: Topic) -> impl DoubleEndedIterator<Item = (Slot, &Entry)> {
+        let found = self.index.range((from, Slot::FIRST)..(to, Slot::FIRST));
+        found.map(|(_, slot)| (*slot, &self[*slot]))
+    }
+
+    /// The undecided part that this verdict tells something new.
+    pub(crate) fn learning_from(&self, verdict: &Verdict) -> Option<Slot> {
+        let mut attempts = self.attempts_of(verdict.txn.request);
+        attempts.find(|(_, it)| it.learns_from(verdict)).map(|(slot, _)| slot)
     }
 
     /// Whether it has any attempt of this request.
@@ -220,24 +297,30 @@ impl Queue {
         self.put(slot, entry);
     }
 
-    pub(crate) fn pop_front(&mut self) -> Option<Entry> {
-        self.take(self.entries.get_min()?.0)
+    pub(crate) fn first(&self) -> Option<(Slot, &Entry)> {
+        self.entries.get_min().map(|(slot, entry)| (*slot, &**entry))
     }
 
+    /// Changes what is known of a part's verdict or place, and nothing else.
     pub(crate) fn update(&mut self, slot: Slot, edit: impl FnOnce(&mut Entry)) {
-        if let Some(mut entry) = self.take(slot) {
-            edit(&mut entry);
-            self.put(slot, entry);
+        let Some(entry) = self.entries.get_mut(&slot).map(Arc::make_mut) else { return };
+        let before = entry.standing();
+        edit(entry);
+        for (old, new) in before.into_iter().zip(entry.standing()).filter(|(old, new)| old != new) {
+            old.and_then(|topic| self.index.remove(&(topic, slot)));
+            self.index.extend(new.map(|topic| (topic, slot)));
         }
     }
 
     fn put(&mut self, slot: Slot, entry: Entry) {
         self.index.extend(entry.topics().map(|topic| (topic, slot)));
+        self.floating += usize::from(entry.floats());
         self.entries.insert(slot, Arc::new(entry));
     }
 
-    fn take(&mut self, slot: Slot) -> Option<Entry> {
+    pub(crate) fn take(&mut self, slot: Slot) -> Option<Entry> {
         let entry = self.entries.remove(&slot)?;
+        self.floating -= usize::from(entry.floats());
         for topic in entry.topics() {
             self.index.remove(&(topic, slot));
         }

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::subscriber::SubscriberEdit;
 use crate::upgrade::Required;
 use crate::{
-    Change, Checkpoint, Definition, FileName, Manifest, Mark, NamedPin, NamespaceEdit, Opening,
-    Position, Proposal, RequestId, Reservation, TableId, Time, Verdict, Version,
+    Change, Checkpoint, Definition, FileName, Landed, Manifest, Mark, NamedPin, NamespaceEdit,
+    Opening, Position, Proposal, RequestId, Reservation, TableId, Time, Verdict, Version,
 };
 
 /// The number of an inbox lane.
@@ -54,6 +54,9 @@ pub struct Segment {
     /// How many of the last open parts stay open. It closes the others before its records (R21).
     #[serde(default, skip_serializing_if = "is_zero")]
     pub open: u32,
+    /// In the lake log: how far these tables have landed. It counts before the records (R26).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub landed: Vec<(TableId, Landed)>,
     /// Its records, in order.
     pub records: Vec<Record>,
     /// In its committer: the object to put, if that carries files (R17).
@@ -138,6 +141,9 @@ pub struct Part {
     /// Its own table, while other writes may go ahead of it (R21). In a request it is an offer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub open_in: Option<TableId>,
+    /// Its own table, if its verdict gives it its place there (R26). In a request it is an offer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub floats_in: Option<TableId>,
     /// How earlier releases opened it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub open: Option<Opening>,

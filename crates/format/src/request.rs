@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Action, Ending, Features, Filter, Mark, Part, Position, Proposal, Refusal, RequestId, Seen,
-    Time, Transaction, TxnId, Verdict, Version,
+    Action, Ending, Features, Filter, Landed, Mark, Part, Passage, Position, Proposal, Refusal,
+    RequestId, Seen, TableId, Time, Transaction, TxnId, Verdict, Version,
 };
 
 /// Any request may be sent any number of times, to any committers.
@@ -27,6 +27,10 @@ pub enum Request {
     Outcome(TxnId, Option<Verdict>),
     /// To the lake log: commit this transaction unless it has a verdict.
     Propose(Proposal),
+    /// The same for one with floating parts. An older committer would drop those, and cannot decode this.
+    ProposeAfloat(Proposal),
+    /// To the lake log: tell of these floating parts, and let a table's writes go ahead of them (R26).
+    Pass(Passage),
     /// To the lake log: abort this transaction unless it has a verdict.
     Abort(Undecided),
     /// To the lake log's leader: coordinate this transaction. It takes no record of that log.
@@ -47,11 +51,22 @@ pub enum Question {
     Verdict(Undecided),
     /// The same, unless its brief proposal is of no use.
     Turn(Undecided),
+    /// What is known of this table's parts, once it has landed up to a position and the lake log has another?
+    Passage(TableId, Position, Position),
     /// How did this transaction end, in all its tables?
     Ending(RequestId),
 }
 
 impl Request {
+    /// The request for a commit verdict.
+    pub fn propose(proposal: Proposal) -> Self {
+        if proposal.afloat.is_empty() {
+            Self::Propose(proposal)
+        } else {
+            Self::ProposeAfloat(proposal)
+        }
+    }
+
     /// What it asks.
     pub fn question(&self) -> Question {
         match self {
@@ -65,8 +80,13 @@ impl Request {
             Self::Close { txn, .. } => Question::Place(*txn),
             Self::Withdraw(id) => Question::Outcome(*id, None),
             Self::Outcome(txn, _) => Question::Outcome(txn.request, Some(txn.attempt)),
-            Self::Propose(proposal) if proposal.is_brief() => Question::Turn(proposal.subject),
-            Self::Propose(proposal) => Question::Verdict(proposal.subject),
+            Self::Propose(it) | Self::ProposeAfloat(it) if it.is_brief() => {
+                Question::Turn(it.subject)
+            }
+            Self::Propose(it) | Self::ProposeAfloat(it) => Question::Verdict(it.subject),
+            Self::Pass(Passage { table, landed, at_least, .. }) => {
+                Question::Passage(*table, landed.map_or(0, |it| it.position), *at_least)
+            }
             Self::Abort(part) => Question::Verdict(*part),
             Self::Coordinate(txn) => Question::Ending(txn.id),
         }
@@ -87,7 +107,7 @@ impl Question {
         match self {
             Self::Outcome(request, _) => Some(request),
             Self::Place(txn) | Self::Offer(txn) => Some(txn.request),
-            Self::Verdict(_) | Self::Turn(_) | Self::Ending(_) => None,
+            Self::Verdict(_) | Self::Turn(_) | Self::Passage(..) | Self::Ending(_) => None,
         }
     }
 }
@@ -129,6 +149,13 @@ impl Write {
     pub fn only_reads(&self) -> bool {
         matches!(self.action, Action::Nothing)
             && self.part.as_ref().is_some_and(|part| part.tables.len() > 1)
+    }
+
+    /// Whether it is a part that will float in a table where parts do.
+    pub fn will_float(&self) -> bool {
+        self.part.as_ref().is_some_and(|part| part.floats_in.is_some())
+            && self.basis.is_none()
+            && matches!(&self.action, Action::Change(it) if it.is_blind() && !it.redefines())
     }
 
     /// A write by this release that depends on nothing and belongs to no transaction.
@@ -186,6 +213,9 @@ pub struct Ticket {
     /// If its log has ever opened a part: a position by which all had landed that goes ahead (R21).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub place: Option<Position>,
+    /// If it floats: how far its table had landed. That stands in for `untimed` (R26).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub landed: Option<Landed>,
 }
 
 /// A committer's reply.
@@ -199,6 +229,8 @@ pub enum Answer {
     Refused(Refusal),
     /// The part is saved and waits for a verdict.
     Placed(Ticket),
+    /// The same of a floating part. An older coordinator would misuse its ticket, and cannot decode this.
+    Afloat(Ticket),
     /// The part is saved and open, in a table that gains about so many commits a second.
     Open(u32),
     /// This copy of the part came without the bytes of its files, and had no effect.
@@ -207,10 +239,19 @@ pub enum Answer {
     Aborted(u32),
     /// The transaction's verdict.
     Decided(Verdict),
+    /// The verdicts of a table's parts, some of which may only say that they will come later.
+    Passed(Vec<Verdict>),
     /// The brief proposal names a part that was not committed. Propose again, with whole tickets.
     Unvouched,
     /// How the transaction ended. None if its writer must coordinate it, and find out.
     Coordinated(Option<Ending>),
     /// It can no longer be saved, but the log's state no longer says whether it was.
     Forgotten,
+}
+
+impl Answer {
+    /// Its ticket, if it is that of a part which waits for a verdict.
+    pub fn ticket(&self) -> Option<&Ticket> {
+        if let Self::Placed(ticket) | Self::Afloat(ticket) = self { Some(ticket) } else { None }
+    }
 }

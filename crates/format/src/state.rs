@@ -6,7 +6,7 @@ use std::time::Duration;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::queue::Topic;
+use crate::queue::{Slot, Topic};
 use crate::upgrade::{Format, Required};
 use crate::{
     Action, Answer, Catalog, Checkpoints, ClientId, Commit, Entry, Fence, FileName, Lane, Lock,
@@ -143,6 +143,7 @@ impl State {
         self.holder = segment.holds.then_some(segment.by);
         self.cursors.extend(segment.cursors.iter().copied());
         self.catalog.age(segment.position, segment.time);
+        self.catalog.note_landings(segment);
         self.close_all_but(segment.open);
     }
 
@@ -154,10 +155,9 @@ impl State {
                 let attempt = part.as_ref().map(|part| part.attempt);
                 let (action, part) = (action.clone(), part.clone());
                 let time = time.unwrap_or(self.time);
-                let entry = Entry { id: *id, action, time, part, verdict: None };
+                let entry = Entry::new(*id, action, time, part);
                 if attempt.is_none() && self.queue.is_empty() {
-                    let outcome = self.complete(entry, commits);
-                    return self.remember(*id, outcome);
+                    return self.finish(entry, commits);
                 }
                 self.remember(*id, Outcome::Queued(attempt.unwrap_or(0)));
                 self.enqueue(entry);
@@ -168,7 +168,7 @@ impl State {
             }
             Record::Note(verdict) => {
                 self.close_noted(verdict);
-                self.note(verdict, commits);
+                self.apply_verdict(verdict, true, commits);
             }
             Record::Proposal(proposal) => self.catalog.wait(proposal.clone()),
             Record::Verdict(verdict, _) => self.catalog.decide(verdict),
@@ -178,10 +178,21 @@ impl State {
     /// Applies a verdict. The commits come out the same whenever this is done, so a reader may
     /// do it to a copy of the state long before the log has the note.
     pub fn note(&mut self, verdict: &Verdict, commits: &mut impl Extend<Commit>) {
-        let is_decided = |it: &Entry| it.undecided().is_some_and(|part| verdict.decides(part));
-        let found = self.queue.attempts_of(verdict.txn.request).find(|(_, it)| is_decided(it));
-        if let Some(slot) = found.map(|(slot, _)| slot).filter(|slot| self.place(*slot, verdict)) {
-            self.queue.update(slot, |entry| entry.verdict = Some(verdict.clone()));
+        self.apply_verdict(verdict, false, commits);
+    }
+
+    fn apply_verdict(
+        &mut self,
+        verdict: &Verdict,
+        is_logged: bool,
+        commits: &mut impl Extend<Commit>,
+    ) {
+        match self.queue.learning_from(verdict) {
+            Some(slot) if self.queue[slot].floats() => self.moor(slot, verdict, is_logged),
+            Some(slot) if self.place(slot, verdict) => {
+                self.queue.update(slot, |entry| entry.verdict = Some(verdict.clone()));
+            }
+            _ => {}
         }
         self.drain(commits);
     }
@@ -251,15 +262,22 @@ impl State {
             Question::Offer(txn) if self.has_open(txn) => Some(Answer::Open(self.rate())),
             Question::Place(txn) if self.has_open(txn) => None,
             Question::Place(txn) | Question::Offer(txn) => {
-                let ticket = || self.ticket(txn, request.is_brief()).map(Answer::Placed);
+                let answer = |it: Ticket| match it.landed {
+                    Some(_) => Answer::Afloat(it),
+                    None => Answer::Placed(it),
+                };
+                let ticket = || self.ticket(txn, request.is_brief()).map(answer);
                 self.answer_attempt(txn.request, Some(txn.attempt)).or_else(ticket)
             }
             Question::Turn(part) => self.catalog.answer(part).or_else(|| {
-                matches!(request, Request::Propose(it) if self.catalog.is_unvouched(it))
+                matches!(request, Request::Propose(it) | Request::ProposeAfloat(it) if self.catalog.is_unvouched(it))
                     .then_some(Answer::Unvouched)
             }),
             Question::Verdict(part) => self.catalog.answer(part),
-            Question::Ending(_) => None,
+            Question::Passage(..) | Question::Ending(_) => match request {
+                Request::Pass(passage) => self.answer_passage(passage),
+                _ => None,
+            },
         }
     }
 
@@ -320,15 +338,38 @@ impl State {
         let time = self.queue.latest_through(slot, self.time.max(self.table.mark.time));
         let place = self.has_opened_parts().then_some(self.position);
         let since = entry.part.as_ref()?.since;
-        let before = || self.queue.about_before(Topic::Undecided, slot);
-        let (ahead, vouched) = match before().next_back() {
-            Some((at, last)) if is_brief && before().nth(1).is_some() => {
-                (vec![last.undecided()?, Undecided { txn, since }], Some(at))
-            }
-            _ => (before().filter_map(|(_, it)| it.undecided()).collect(), None),
-        };
+        let own = is_brief.then_some(Undecided { txn, since });
+        if entry.floats() {
+            // It keeps its order only with what is no later than the last barrier ahead of it.
+            let barrier = self.queue.about_before(Topic::Barrier, slot).next_back();
+            let ahead = barrier.map(|(at, _)| self.undecided_through(at, txn, own).0);
+            let (ahead, landed) = (ahead.unwrap_or_default(), Some(self.landed()));
+            return Some(Ticket { time, since, ahead, landed, ..Ticket::default() });
+        }
+        let (ahead, vouched) = self.undecided_through(slot, txn, own);
         let untimed = self.queue.count_between(vouched, slot).try_into().unwrap_or(u32::MAX);
-        Some(Ticket { time, place, since, ahead, untimed })
+        Some(Ticket { time, place, since, ahead, untimed, landed: None })
+    }
+
+    /// The undecided parts up to a slot, but for `txn`'s. If that is given as `brief`, the list may begin
+    /// with the last that vouches for all before it, whose slot is then given too, and end with `brief`.
+    fn undecided_through(
+        &self,
+        end: Slot,
+        txn: TxnId,
+        brief: Option<Undecided>,
+    ) -> (Vec<Undecided>, Option<Slot>) {
+        let parts = self.queue.about_before(Topic::Undecided, end).chain([(end, &self.queue[end])]);
+        let parts = parts.rev().filter(|(_, it)| it.undecided().is_some_and(|it| it.txn != txn));
+        let (mut parts, mut ahead, mut vouched) = (parts.peekable(), Vec::new(), None);
+        while let Some((slot, entry)) = parts.next().filter(|_| vouched.is_none()) {
+            ahead.extend(entry.undecided());
+            vouched =
+                (brief.is_some() && !entry.floats() && parts.peek().is_some()).then_some(slot);
+        }
+        ahead.reverse();
+        ahead.extend(vouched.and(brief));
+        (ahead, vouched)
     }
 
     fn remember(&mut self, id: RequestId, outcome: Outcome) {
@@ -338,14 +379,24 @@ impl State {
         }
     }
 
-    /// Completes entries up to the first part that is undecided or open.
+    /// Completes entries for as long as it is known which comes next.
     fn drain(&mut self, commits: &mut impl Extend<Commit>) {
-        while self.queue.front().is_some_and(|it| it.undecided().is_none() && !it.is_open()) {
-            let Some(entry) = self.queue.pop_front() else { return };
-            let id = entry.id;
-            let outcome = self.complete(entry, commits);
-            self.remember(id, outcome);
+        while let Some(entry) = self.next_to_complete().and_then(|slot| self.queue.take(slot)) {
+            self.finish(entry, commits);
         }
+    }
+
+    fn next_to_complete(&self) -> Option<Slot> {
+        match self.queue.first()? {
+            (_, front) if front.floats() => self.next_afloat(),
+            (slot, front) => (front.undecided().is_none() && !front.is_open()).then_some(slot),
+        }
+    }
+
+    pub(crate) fn finish(&mut self, entry: Entry, commits: &mut impl Extend<Commit>) {
+        let id = entry.id;
+        let outcome = self.complete(entry, commits);
+        self.remember(id, outcome);
     }
 
     fn complete(&mut self, entry: Entry, commits: &mut impl Extend<Commit>) -> Outcome {
@@ -362,7 +413,7 @@ impl State {
                 (time, position)
             }
             Some(Verdict { ruling: Ruling::Refuse(why), .. }) => return Outcome::Refused(why),
-            Some(Verdict { ruling: Ruling::Abort, txn, .. }) => {
+            Some(Verdict { ruling: Ruling::Abort | Ruling::Later(_), txn, .. }) => {
                 return Outcome::Aborted(txn.attempt);
             }
         };

@@ -75,7 +75,7 @@ impl Traffic {
         let mut counts = self.0.lock();
         let counts = counts.current();
         counts.calls += 1;
-        if let Request::Close { .. } | Request::Outcome(..) = request {
+        if let Request::Close { .. } | Request::Outcome(..) | Request::Pass(_) = request {
             return;
         }
         for log in parts.iter().map(|(table, ..)| LogId::from(*table)).chain([log]) {

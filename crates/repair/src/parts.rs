@@ -209,7 +209,7 @@ impl Repair {
                 let Action::Change(change) = action else { continue };
                 keys.insert(key_of(*id, change), *id);
                 let (action, part, time) = (action.clone(), Some(part.clone()), id.stamp);
-                let entry = Entry { id: *id, action, time, part, verdict: None };
+                let entry = Entry::new(*id, action, time, part);
                 count += 1;
                 parts.insert(*id, (count, Aborted { table, entry, version }));
             }

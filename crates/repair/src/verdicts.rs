@@ -46,6 +46,33 @@ impl Repair {
                      them. It shows the transactions that were saved before them again"
                 ));
             }
+            if has_lake {
+                self.moor_lost_places(table).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes the verdicts that place a table's floating parts past the end of its log (R26).
+    async fn moor_lost_places(&mut self, table: TableId) -> Result<()> {
+        let (log, head) = (self.logs.log(table), self.heads[&table].clone());
+        let floating = head.state.queue.undecided().filter(|it| it.floats());
+        let parts = Vec::from_iter(floating.filter_map(Entry::undecided));
+        if parts.is_empty() {
+            return Ok(());
+        }
+        let verdicts = self.logs.verdicts_on(&log, &parts, true).await?;
+        // Only a head that is read after a verdict must have reached its place.
+        let end = log.refresh().await?.state.position;
+        if verdicts.iter().any(|verdict| verdict.berth_in(table) > Some(end)) {
+            let notes = verdicts.into_iter().filter(Verdict::is_final).map(Record::Note);
+            let head = self.append(table.into(), &head, notes.collect()).await?;
+            self.heads.insert(table, head);
+            let label = self.label(table);
+            self.did(format!(
+                "the log of {label} goes on without its last segments. It shows the transactions that \
+                 were saved before them again"
+            ));
         }
         Ok(())
     }
@@ -152,7 +179,7 @@ impl Repair {
     pub(super) async fn lengthen_lake(&mut self) -> Result<()> {
         let mut spoken_of = 0;
         for State { table, queue, .. } in self.witnesses().map(|(_, head)| &head.state) {
-            let sinces = queue.iter().filter_map(|entry| Some(entry.part.as_ref()?.since));
+            let sinces = queue.iter().map(Entry::undecided_to);
             let verdicts = queue.iter().filter_map(|entry| Some(entry.verdict.as_ref()?.position));
             spoken_of = sinces.chain(verdicts).chain([table.mark.lake]).fold(spoken_of, u64::max);
         }

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_format::{
-    Admission, Commit, Proposal, Record, Request, RequestId, Segment, State, Tail, Time, Verdict,
-    Version, admit,
+    Admission, Commit, Landed, Proposal, Record, Request, RequestId, Segment, State, TableId, Tail,
+    Time, Verdict, Version, admit,
 };
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
@@ -125,9 +125,9 @@ impl Contents {
         }
     }
 
-    fn begin_lake_segment(&mut self, after: Duration) {
+    fn begin_lake_segment(&mut self, after: Duration, landed: Vec<(TableId, Landed)>) {
         let (position, time) = (self.state.position + 1, self.state.time + after);
-        self.state.begin(&crate::work::empty_segment(position, time));
+        self.state.begin(&Segment { landed, ..crate::work::empty_segment(position, time) });
     }
 
     fn rule_on_waiting(&mut self, rules: Rules) {
@@ -202,7 +202,8 @@ impl Ledger {
                 let Some(mut record) = next.admit(request, rules.into()) else { continue };
                 if let (Record::Accepted { part, .. }, Request::Write(write)) =
                     (&mut record, request)
-                    && rules.lacks(Rule::OnlyBlindPartsOpen)
+                    && (rules.lacks(Rule::OnlyBlindPartsOpen)
+                        || rules.lacks(Rule::OnlyBlindPartsFloat))
                 {
                     part.clone_from(&write.part);
                 }
@@ -229,7 +230,12 @@ impl Ledger {
     /// Writes a segment to the lake log, unless the request needs none.
     pub fn submit_to_lake(&self, request: &Request, rules: Rules) -> Self {
         self.step(&("lake", request, rules), |next| {
-            next.begin_lake_segment(Duration::ZERO);
+            let landed = self.state.landings([&rules.blindfold(&self.state, request).1]);
+            let has_landings = !landed.is_empty();
+            next.begin_lake_segment(Duration::ZERO, landed);
+            if has_landings {
+                return;
+            }
             let Some(record) = next.admit(request, rules.into()) else {
                 return next.clone_from(self);
             };
@@ -241,7 +247,7 @@ impl Ledger {
     /// Writes a segment to the lake log after a long silence.
     pub fn age(&self, rules: Rules) -> Self {
         self.step(&("age", rules), |next| {
-            next.begin_lake_segment(Duration::from_secs(3600));
+            next.begin_lake_segment(Duration::from_secs(3600), Vec::new());
             next.rule_on_waiting(rules);
         })
     }
@@ -290,7 +296,9 @@ impl Ledger {
                 change(&mut next);
                 Some(Self::new(next)).filter(|next| next != self).unwrap_or_else(|| self.clone())
             };
-            steps.entry((self.1, digest(inputs))).or_insert_with(work_out).clone()
+            // With no names, an open part and a floating one would be encoded alike.
+            let inputs = xxh3_64(&ledgerline_format::codec::to_body(inputs));
+            steps.entry((self.1, inputs)).or_insert_with(work_out).clone()
         })
     }
 }

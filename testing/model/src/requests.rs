@@ -109,6 +109,8 @@ impl Requests {
             }
             Answer::Aborted(_) => Some(Heard::NotSaved),
             Answer::Placed(_)
+            | Answer::Afloat(_)
+            | Answer::Passed(_)
             | Answer::Open(_)
             | Answer::Hollow
             | Answer::Decided(_)

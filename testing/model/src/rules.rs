@@ -6,7 +6,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use ledgerline_format::{Action, Catalog, Position, Request, State, Time, Write};
+use ledgerline_format::{Action, Catalog, Passage, Position, Request, State, Time, Write};
 use serde::Serialize;
 
 macro_rules! rules {
@@ -275,6 +275,22 @@ rules! {
         /// A verdict names a place in each table, so that no reader needs another segment.
         VerdictNamesPlaces,
     }
+    R26 {
+        /// Only a part that has seen nothing of its table floats.
+        OnlyBlindPartsFloat,
+        /// A verdict's place is no earlier than its table is known to have landed.
+        BerthAfterLandings,
+        /// Its time is after all that had landed by then.
+        DateAfterLandings,
+        /// A floating part waits for the verdicts of all up to the last barrier ahead of it.
+        FloatOnlyBetweenBarriers,
+        /// A part that stops at a barrier leaves the next one to make room for the writes beyond.
+        RoomPastBarrier,
+        /// A committed part takes its version only once no other can have had its verdict first.
+        AskWhoCameFirst,
+        /// It does so only in a head that has reached its place.
+        BerthFromItsPosition,
+    }
     P5 {
         /// A reader shares only a call to the table's relay that has yet to be sent.
         ShareUnsentCalls,
@@ -388,6 +404,14 @@ fn hide_request(rule: Rule, state: &State, request: &mut Request) {
         (Rule::VerdictNamesPlaces, Request::Propose(proposal)) => proposal.places = [].into(),
         (Rule::PlaceFromTicketsPosition, Request::Propose(proposal)) => {
             proposal.places = proposal.places.iter().map(|(table, _)| (*table, 0)).collect();
+        }
+        (Rule::BerthAfterLandings, Request::ProposeAfloat(it)) => it.subject.since = Position::MAX,
+        (Rule::FloatOnlyBetweenBarriers, Request::ProposeAfloat(it)) => it.ahead.clear(),
+        (Rule::DateAfterLandings, Request::Pass(Passage { landed: Some(it), .. })) => {
+            (it.time, it.untimed) = (Time(0), 0);
+        }
+        (Rule::RoomPastBarrier, Request::Pass(Passage { landed: Some(it), .. })) => {
+            it.has_barrier = false;
         }
         (Rule::TimeAfterTables, Request::Propose(proposal)) => proposal.time = Time(0),
         (Rule::RoomForUntimed, Request::Propose(proposal)) => proposal.untimed = 0,

@@ -14,7 +14,7 @@
 //! no latency), kb (the length of each commit's file), carry (0 uploads it first), pack_kb, bursts
 //! (the share of the writers who also fire together every tenth second), zipf (the exponent of the
 //! benchmark's law for tables), most_tables (of a transaction, under that law), opens (0 opens no part),
-//! delay (ms each way, between callers and relays), slow (ms more for the last relay),
+//! floats_among (the transactions at once from which parts float), delay (ms each way, between callers and relays), slow (ms more for the last relay),
 //! noisy (the mean ms for which a sixth of the store's nodes are held up), seed.
 //! `RUST_LOG=ledgerline_commit::transaction=debug` prints the phases of each transaction.
 
@@ -179,6 +179,7 @@ async fn main() {
     let mut world = World::new(profile, setting("seed", 1.0) as u64);
     world.policy.hedge = setting("hedge", 1.0) > 0.0;
     world.options.pack_bytes = setting("pack_kb", 512.0) as u64 * 1024;
+    world.options.floats_among = setting("floats_among", 8.0) as usize;
     let mut definition = definition();
     let refuses = setting("opens", 1.0) == 0.0;
     definition.properties.extend(refuses.then(|| ("open-parts".into(), "false".into())));

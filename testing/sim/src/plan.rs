@@ -30,6 +30,8 @@ pub const FIRST_CHAINED_SEED: u64 = 1 << 50;
 pub const FIRST_OPEN_SEED: u64 = 1 << 52;
 /// The 2^32 seeds from here on open parts beside crowds, statements, sinks, undrops and merges.
 pub const FIRST_MIXED_SEED: u64 = 1 << 53;
+/// The 2^32 seeds from here on have parts that float, and half of them those other kinds of work too.
+pub const FIRST_FLOATING_SEED: u64 = 1 << 54;
 /// Added to a seed of any kind, it gives the tables files within segments and packs.
 pub const CARRYING: u64 = 1 << 56;
 
@@ -133,6 +135,8 @@ pub struct Plan {
     pub relays: u64,
     /// How many transactions a relay must have under way to offer open parts.
     pub opens_among: usize,
+    /// And to offer floating ones instead.
+    pub floats_among: usize,
     pub cleaners: u64,
     /// Whether each burst ends with every process killed, and only the lake log is cleaned.
     /// Tables then lie untouched, with parts that nobody has noted, while the lake log moves on.
@@ -266,6 +270,12 @@ impl Plan {
             false if seed >> 32 == FIRST_MIXED_SEED >> 32 => {
                 Self::draw(dice, FIRST_KEYED_SEED).with_open_parts(dice).with_company(dice)
             }
+            false if seed >> 32 == FIRST_FLOATING_SEED >> 32 => {
+                let plan =
+                    Self::draw(dice, dice.one_of([0, FIRST_KEYED_SEED])).with_open_parts(dice);
+                let plan = if plan.is_keyed { plan.with_company(dice) } else { plan };
+                Self { floats_among: dice.one_of([0, 0, 3]), ..plan }
+            }
             false => Self::draw(dice, seed),
         };
         plan.hazards.dates_replies = seed & 1 > 0;
@@ -342,6 +352,7 @@ impl Plan {
             subscribers: 0,
             relays,
             opens_among: [0, 0, 2, 8][(seed >> 1) as usize % 4],
+            floats_among: 8,
             neglects_tables: age.is_some() && dice.chance(0.35),
             cleaners: dice.one_of([0, 1, 1, 2, 2]),
             work: work.chain([Work::Append]).collect(),
@@ -497,6 +508,8 @@ impl Plan {
         let compactors = dice.some(std::mem::take(&mut self.compactors), 1);
         let subscribers = dice.within(0..2);
         let mut plan = Self { work, compactors, subscribers, opens_among: 0, ..self.chained(dice) };
+        // So it is with the transactions of writers that know nothing of floating parts.
+        plan.floats_among = usize::MAX;
         // A relay must live a while to open any.
         let (hazards, share) = (&mut plan.hazards, dice.one_of([0.03, 0.2, 1.0]));
         for rate in

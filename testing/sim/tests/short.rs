@@ -7,8 +7,9 @@ use std::thread;
 use ledgerline_kit::on_each_seed;
 use ledgerline_sim::{
     CARRYING, FIRST_AIMED_SEED, FIRST_CHAINED_SEED, FIRST_CLOCK_SEED, FIRST_CROWD_SEED,
-    FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_MIXED_SEED, FIRST_OPEN_SEED, FIRST_SINK_SEED,
-    FIRST_STATEMENT_SEED, FIRST_SUBSCRIBER_SEED, FIRST_UNDROP_SEED, FIRST_WIDE_SEED, Report, run,
+    FIRST_ENGINE_SEED, FIRST_FLOATING_SEED, FIRST_KEYED_SEED, FIRST_MIXED_SEED, FIRST_OPEN_SEED,
+    FIRST_SINK_SEED, FIRST_STATEMENT_SEED, FIRST_SUBSCRIBER_SEED, FIRST_UNDROP_SEED,
+    FIRST_WIDE_SEED, Report, run,
 };
 
 const SEEDS: u64 = 240;
@@ -85,6 +86,15 @@ fn so_too_with_open_parts_beside_the_other_kinds_of_work() {
     let branches = "open part: a later write went ahead\noffset: moved\ncommit: undrop\n\
         read: a cut through a relay\nredo: saved with rows undone";
     for first in [FIRST_MIXED_SEED, CARRYING + FIRST_MIXED_SEED] {
+        check(first..first + 24, branches);
+    }
+}
+
+#[test]
+fn so_too_with_parts_that_float() {
+    let branches = "floating part: a later write went ahead\nfloating part: a later part went ahead\n\
+        floating part: noted as later\nfloating part: waited behind a barrier";
+    for first in [FIRST_FLOATING_SEED, CARRYING + FIRST_FLOATING_SEED] {
         check(first..first + 24, branches);
     }
 }

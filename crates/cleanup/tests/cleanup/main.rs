@@ -4,6 +4,7 @@
 mod common;
 mod damaged;
 mod early;
+mod floating_parts;
 mod frozen;
 mod gaps;
 mod giving_up;

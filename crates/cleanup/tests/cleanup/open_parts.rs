@@ -21,14 +21,14 @@ const SECOND: Duration = Duration::from_secs(1);
 const RETENTION: Duration = Duration::from_secs(60);
 
 /// A change that adds one file, which is there for a repair to find.
-async fn one_file(process: &Process, table: TableId) -> Change {
+pub async fn one_file(process: &Process, table: TableId) -> Change {
     let change = process.staged(table).await;
     let key = change.add[0].location.key(table).unwrap();
     process.logs.objects().create(&key, "r".into()).await.unwrap();
     change
 }
 
-async fn append(process: &Process, tables: &[TableId]) -> Result<Saved, Error> {
+pub async fn append(process: &Process, tables: &[TableId]) -> Result<Saved, Error> {
     let mut edits = Vec::new();
     for &table in tables {
         edits.push(edit(table, one_file(process, table).await));
@@ -37,7 +37,7 @@ async fn append(process: &Process, tables: &[TableId]) -> Result<Saved, Error> {
 }
 
 /// Two tables, of which the first is busy and at version 2.
-async fn tables(process: &Process) -> [TableId; 2] {
+pub async fn tables(process: &Process) -> [TableId; 2] {
     let definition = Definition { retention: RETENTION, ..definition() };
     let create = async |name| process.writer.create_table(name, definition.clone()).await.unwrap();
     let tables = [create("a").await.id.table, create("b").await.id.table];
@@ -138,13 +138,13 @@ fn older(world: &World) -> Process {
     Process::new(objects, bucket, Via::Direct, None)
 }
 
-fn read_only(world: &World) -> Process {
+pub fn read_only(world: &World) -> Process {
     let reader = world.process(Via::Auto);
     reader.bucket.script(|verb, _| (verb != Verb::Get).then_some(Fault::Rejected));
     reader
 }
 
-async fn versions(reader: &Process) -> Result<Vec<u64>, Error> {
+pub async fn versions(reader: &Process) -> Result<Vec<u64>, Error> {
     Ok(reader.logs.snapshot(None, None).await?.values().map(|view| view.mark.version).collect())
 }
 
@@ -263,7 +263,7 @@ async fn a_repair_shows_a_saved_transaction_that_stood_behind_one_whose_verdict_
     // The lake log has lost both verdicts, and only the second was noted.
     let (txn, lake) = (process.writer.new_txn(), process.logs.lake().refresh().await.unwrap());
     let time = process.logs.objects().now();
-    let ruling = Ruling::Commit { time, naming: None, places: Arc::default() };
+    let ruling = Ruling::commit(time, None);
     let verdict = Verdict { txn, position: lake.state.position + 2, ruling };
     for table in tables {
         let state = process.logs.log(table).refresh().await.unwrap().state.clone();

@@ -74,15 +74,16 @@ impl Stakes {
     /// How to send a segment, in a process whose output has this [excess](Output::excess).
     pub fn hedging(self, segment: &Segment, excess: f64) -> Hedging {
         let has = |is_it: fn(&Record) -> bool| segment.records.iter().any(is_it);
+        let rules = !segment.landed.is_empty() || has(|it| matches!(it, Record::Verdict(..)));
         let least = match () {
             // Many tables wait for these verdicts, and beside so much output their copies are few.
-            () if excess > 1.0 && has(|it| matches!(it, Record::Verdict(..))) => 9.0 * excess,
+            () if excess > 1.0 && rules || !segment.landed.is_empty() => 9.0 * excess,
             // Every table with a closed part waits for the slowest of these, so they are never stinted.
             () if self.holds_up_part => 4.0 * excess,
-            () if !has(|it| !matches!(it, Record::Note(_))) => return Hedging::Idle,
+            () if !rules && !has(|it| !matches!(it, Record::Note(_))) => return Hedging::Idle,
             () if !self.is_hub => 1.0,
             // Whole tables wait behind a transaction, in each of the logs that it passes through.
-            () if has(|it| matches!(it, Record::Verdict(..) | Record::Proposal(_))) => 4.0,
+            () if rules || has(|it| matches!(it, Record::Proposal(_))) => 4.0,
             () if has(|it| matches!(it, Record::Accepted { part: Some(_), .. })) => 4.0,
             () if self.is_pressed => 2.0,
             () => 1.0,

@@ -8,6 +8,7 @@ mod copies;
 mod locks;
 mod new_keys;
 mod packer;
+mod passages;
 mod rate;
 mod receipts;
 mod tactics;
@@ -37,6 +38,7 @@ use self::locks::Locks;
 use self::new_keys::NewKeys;
 pub use self::new_keys::ReadKeys;
 use self::packer::Packer;
+use self::passages::Passages;
 use self::receipts::Receipts;
 use self::tactics::Move;
 pub use self::tactics::{Orders, Stance, Tactics, write_time};
@@ -59,6 +61,7 @@ pub struct Committer {
     machine: Machine,
     tactics: Tactics,
     watchdog: Watchdog,
+    passages: Passages,
     locks: Locks,
     throttles: Throttles,
     upkeep: Upkeep,
@@ -87,6 +90,7 @@ enum Done {
     Pack(FileName, Vec<(Number, u64)>, Result<()>),
     Lookup(Result<Vec<Verdict>>),
     Abort(Option<Verdict>),
+    Passage(bool, Option<Vec<Verdict>>),
 }
 
 /// What a committer's owner may want to act on.
@@ -116,6 +120,7 @@ impl Committer {
             machine: Machine::new(process),
             tactics: Tactics::new(writer.objects().clone(), writer.options().is_server),
             watchdog: Watchdog::new(writer),
+            passages: Passages::default(),
             locks: Locks::default(),
             throttles: Throttles::default(),
             upkeep: Upkeep::default(),
@@ -189,6 +194,7 @@ impl Committer {
     /// state should tell other writers. Returns whether it began a claim.
     pub fn advance(&mut self, orders: Orders, notice: impl FnOnce(&State) -> Notice) -> bool {
         self.tactics.obey(orders, !self.waiters.is_empty(), self.writer.is_closing());
+        self.ask_for_passage(orders.stance);
         self.watch_parts(orders.is_hub);
         let lock = self.machine.tip().and_then(|tip| tip.state.table.lock);
         if self.locks.watch(lock, || self.writer.objects().now()) {
@@ -240,7 +246,8 @@ impl Committer {
         self.read_new_keys();
         let Some(tip) = self.machine.tip() else { return };
         let (objects, notice) = (self.writer.objects(), notice(&tip.state));
-        let ready = crate::worker::in_order::ready(self.waiters.iter(), |it| {
+        let may_float = tip.state.lets_writes_pass();
+        let ready = crate::worker::in_order::ready(self.waiters.iter(), may_float, |it| {
             !self.unready.contains(it) && !self.new_keys.holds(**it)
         });
         let order = self.tactics.order(ready.map(|(number, waiter)| (*number, waiter.part())));
@@ -467,6 +474,10 @@ impl Committer {
                 self.learn(verdicts?);
             }
             Done::Abort(verdict) => self.learn(Vec::from_iter(verdict)),
+            Done::Passage(passes, verdicts) => {
+                self.passages.ended(passes, verdicts.is_some());
+                self.learn(verdicts.unwrap_or_default());
+            }
         }
         Ok(None)
     }
@@ -507,12 +518,39 @@ impl Committer {
         }
     }
 
+    /// Only a server asks, since any other writer might have to race for the lake log's next position.
+    fn ask_for_passage(&mut self, stance: Stance) {
+        let is_wanted = stance != Stance::Standby && !self.waiters.is_empty();
+        let state = self.machine.noted().filter(|_| is_wanted && self.writer.options().is_server);
+        let (LogId::Table(table), Some(state)) = (self.log.id(), state) else { return };
+        while let Some(passage) = self.passages.due(table, state) {
+            let passes = passage.landed.is_some();
+            let asked = passages::ask(self.writer.clone(), passage);
+            self.start(async move { Done::Passage(passes, asked.await) });
+        }
+    }
+
+    /// Whether a request waits only for this log's store or for the lake log, just now.
+    fn is_on_its_way(&self, request: &Request) -> bool {
+        let state = self.machine.noted();
+        match request {
+            Request::Write(write) if state.is_none_or(|it| !it.queue.has(write.id)) => {
+                self.machine.is_moving() && !state.is_some_and(State::holds_up_any)
+            }
+            Request::Write(_) | Request::Outcome(_, Some(_)) => self.passages.is_expecting(),
+            _ => false,
+        }
+    }
+
     /// Looks up the verdicts of the parts that hold up the table, and aborts those that are overdue.
     fn watch_parts(&mut self, is_hub: bool) {
         if !self.tactics.needs_verdicts(&self.machine) {
             return;
         }
         let is_held = self.machine.tip().is_some_and(|tip| tip.state.holder.is_some());
+        let oldest = self.waiters.first_key_value();
+        let is_held_up = oldest.is_some_and(|(_, waiter)| !self.is_on_its_way(&waiter.request));
+        self.watchdog.note_oldest(oldest.map(|(number, _)| *number), is_held_up);
         self.watchdog.watch(self.machine.undecided(), is_held && !self.wrote_tip());
         let known = if is_hub { self.watchdog.known_verdicts() } else { Vec::new() };
         if !known.is_empty() {

@@ -6,9 +6,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::FutureExt;
-use ledgerline_format::{Answer, RequestId, Time, Undecided, Verdict};
+use ledgerline_format::{Answer, Entry, RequestId, Time, Undecided, Verdict};
 use tokio::time::{Instant, timeout};
 
+use crate::machine::Number;
 use crate::{Writer, write_time};
 
 /// A first attempt that has no verdict after this long is taken for dead, unless most are slow.
@@ -26,6 +27,9 @@ const SLOWEST_LOOKUP: Duration = Duration::from_millis(1500);
 /// More parts than this are gone over only so often, and not for each request that comes.
 const MANY: usize = 32;
 const REST: Duration = Duration::from_millis(20);
+/// A server's writes go ahead of floating parts. It leaves those alone until they are this old, or one
+/// of its requests has been held up for [`HUB_LOOKS_AFTER`].
+const LONGEST_AFLOAT: Duration = Duration::from_secs(8);
 /// How far the log's times may be from this process's.
 const SKEW: Duration = Duration::from_secs(2);
 /// An abort that has brought no verdict in this time is sent again.
@@ -47,6 +51,8 @@ fn patience_with_parts(writer: &Writer, attempt: u32) -> Duration {
 pub(super) struct Watchdog {
     writer: Writer,
     watched: BTreeMap<Undecided, Watch>,
+    /// How many floating parts it does not watch.
+    left_alone: usize,
     /// When the last lookup ended, and how long it took.
     looked: Option<(Instant, Duration)>,
     /// When the one under way began.
@@ -54,6 +60,9 @@ pub(super) struct Watchdog {
     /// When it last went over the parts, and whether it has passed over them since.
     went_over: Instant,
     is_resting: bool,
+    /// The oldest request, since when it has been that, and whether parts may be holding it up.
+    oldest: Option<(Number, Instant)>,
+    is_held_up: bool,
 }
 
 struct Watch {
@@ -72,26 +81,51 @@ impl Watchdog {
         Self {
             writer: writer.clone(),
             watched: BTreeMap::new(),
+            left_alone: 0,
             looked: None,
             looking: None,
             went_over: Instant::now(),
             is_resting: false,
+            oldest: None,
+            is_held_up: false,
         }
     }
 
-    /// These are now the undecided parts, each with the time at which it was written. Any new ones
-    /// are `inherited` if another committer was holding the log.
-    pub fn watch(&mut self, parts: impl Iterator<Item = (Undecided, Time)>, inherited: bool) {
-        self.is_resting = self.watched.len() > MANY && self.went_over.elapsed() < REST;
+    /// This is now the oldest request.
+    pub fn note_oldest(&mut self, number: Option<Number>, is_held_up: bool) {
+        self.is_held_up = is_held_up;
+        let same = self.oldest.filter(|(it, _)| Some(*it) == number);
+        self.oldest = same.or(number.map(|it| (it, Instant::now())));
+    }
+
+    /// These are now the undecided parts. Any new ones are `inherited` if another committer was
+    /// holding the log.
+    pub fn watch<'a>(&mut self, parts: impl Iterator<Item = &'a Entry>, inherited: bool) {
+        self.is_resting =
+            self.watched.len() + self.left_alone > MANY && self.went_over.elapsed() < REST;
         if self.is_resting {
             return;
         }
         self.went_over = Instant::now();
         let mut former = std::mem::take(&mut self.watched);
-        for (part, written) in parts {
-            let watch =
-                former.remove(&part).unwrap_or_else(|| self.begin(part, written, inherited));
-            self.watched.insert(part, watch);
+        let is_server = self.writer.options().is_server;
+        let is_due = |(_, since): (_, Instant)| inherited || since.elapsed() >= HUB_LOOKS_AFTER;
+        let may_pass = is_server && !(self.is_held_up && self.oldest.is_some_and(is_due));
+        self.left_alone = 0;
+        for (entry, part) in parts.filter_map(|it| Some((it, it.undecided()?))) {
+            let is_young = || self.writer.objects().now().since(entry.time) < LONGEST_AFLOAT;
+            match former.remove(&part) {
+                Some(watch) => drop(self.watched.insert(part, watch)),
+                None if may_pass && entry.floats() && is_young() => self.left_alone += 1,
+                None => {
+                    let mut watch = self.begin(part, entry.time, inherited);
+                    if let Some((_, since)) = self.oldest.filter(|_| is_server && entry.floats()) {
+                        // It was left alone until now, and has held that request up meanwhile.
+                        watch.since = since;
+                    }
+                    self.watched.insert(part, watch);
+                }
+            }
         }
         for decided in former.into_values() {
             self.writer.verdict_wait().observe(decided.since.elapsed());

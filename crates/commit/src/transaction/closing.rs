@@ -53,9 +53,16 @@ impl Writer {
         crowded.is_some_and(|at| at.elapsed() < MEMORY)
     }
 
+    /// Whether to offer to let them float (R26). Once a lake has begun to, it has no reason to stop.
+    pub(super) fn should_float(&self) -> bool {
+        let (options, lake) = (self.options(), self.logs().lake().cached());
+        let is_crowded = self.0.turns.window.count() >= options.floats_among;
+        options.is_server && (is_crowded || lake.is_some_and(|it| it.state.has_floated_parts()))
+    }
+
     /// How long a call of this attempt may take before it counts as stuck.
     pub(super) fn patience(&self, job: Job<'_, '_>, attempt: u32) -> Duration {
-        let least = if job.may_open { PATIENCE_IF_OPEN } else { Duration::ZERO };
+        let least = if job.may_open || job.may_float { PATIENCE_IF_OPEN } else { Duration::ZERO };
         least.max(patience_with_calls(self, attempt))
     }
 
@@ -69,7 +76,7 @@ impl Writer {
         let is_open = |answer: &Answer| matches!(answer, Answer::Open(_));
         let is_quiet = |answer: &Answer| matches!(answer, Answer::Open(rate) if !self.0.turns.traffic.is_hot(*rate));
         // One that is bound to be aborted should hold nobody up.
-        if answers.iter().all(|it| is_open(it) || matches!(it, Answer::Placed(_))) {
+        if answers.iter().all(|it| is_open(it) || it.ticket().is_some()) {
             sending.reach(Stage::Saved).await;
             job.laps.end(Phase::PartsAhead);
             sending.calls();

@@ -118,19 +118,21 @@ pub(super) fn is_in(state: &State, txn: TxnId) -> bool {
 }
 
 /// The requests that may go in the next segment: those that are ready, but for the parts that came after
-/// one which is not. Packs, for one, land in any order.
+/// one which is not. Packs, for one, land in any order. Two parts that float need no order.
 ///
 /// It does not go by what each part follows. That one may have been answered at once, as a repeat is.
 pub(crate) fn ready<'a, N>(
     waiters: impl Iterator<Item = (N, &'a Arc<Waiter>)>,
+    may_float: bool,
     is_ready: impl Fn(&N) -> bool,
 ) -> impl Iterator<Item = (N, &'a Arc<Waiter>)> {
-    let mut is_held = false;
+    let (mut holds_fixed, mut holds_all) = (false, false);
     waiters.filter(move |(number, waiter)| {
-        if waiter.part().is_none() {
-            return is_ready(number);
-        }
-        is_held |= !is_ready(number);
+        let Some(part) = waiter.part() else { return is_ready(number) };
+        let floats = may_float && part.will_float();
+        let is_held = !is_ready(number) || holds_all || holds_fixed && !floats;
+        holds_fixed |= is_held;
+        holds_all |= is_held && !floats;
         !is_held
     })
 }

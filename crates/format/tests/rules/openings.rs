@@ -58,7 +58,7 @@ fn alter(log: &Log) -> Change {
 
 fn placed_at(position: u64) -> Verdict {
     let places = [(TableId(1), 0), (TABLE, position)].into();
-    let ruling = Ruling::Commit { time: UNTIL, naming: None, places };
+    let ruling = Ruling::Commit { time: UNTIL, naming: None, places, afloat: [].into() };
     Verdict { txn: txn(1, 0), position: 1, ruling }
 }
 

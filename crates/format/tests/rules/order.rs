@@ -46,6 +46,7 @@ fn name_at(lake: &mut Log, second: u64, table: u64, from: Option<&str>, to: Opti
     let ruling = Ruling::Commit {
         time: at(second),
         places: [].into(),
+        afloat: [].into(),
         naming: Some(Naming { from, to, ..Naming::new(table, None, None) }.into()),
     };
     let verdict = Verdict { txn: txn(second, 0), position: lake.state.position + 1, ruling };

@@ -6,7 +6,8 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{
-    Answer, Commit, Error, GENERATION, Record, Result, Ruling, Trail, Undecided, Verdict, layout,
+    Answer, Commit, Error, GENERATION, LogId, Record, Result, Ruling, Trail, Undecided, Verdict,
+    layout,
 };
 use tokio::time::Instant;
 
@@ -113,7 +114,7 @@ impl Logs {
         wanted: Wanted,
     ) -> Result<(Vec<Verdict>, Option<Arc<Head>>)> {
         let lake = self.lake();
-        let young = async |width| match young_verdicts(&lake, parts, wanted, width).await {
+        let young = async |width| match young_verdicts(&lake, log.id, parts, wanted, width).await {
             Err(Error::Corrupt { .. }) => Ok(None),
             found => found,
         };
@@ -170,7 +171,7 @@ impl Logs {
         Ok((head, is_whole))
     }
 
-    /// The verdicts that `lake` gives these parts of `log`.
+    /// The verdicts that `lake` gives these parts of `log`. Some may only say that they will come later (R26).
     ///
     /// If a head comes back too, the verdicts are for its parts, and hold only from there on: a part
     /// that had no verdict left in the lake log is either noted by then, or aborted (R4).
@@ -189,13 +190,16 @@ impl Logs {
                 whole = Some(self.lake().refresh().await?);
             }
             let lake = whole.as_deref().unwrap_or(lake);
+            let table = log.id.table();
             let (mut verdicts, mut lapsed, mut later) = (Vec::new(), Vec::new(), None);
             let (mut asked, mut answered, mut rounds) = (parts.to_vec(), 0, Rounds::of(self));
             while answered < asked.len() {
                 let lapsed_before = lapsed.len();
                 for &part in &asked[answered..] {
                     match lake.state.catalog.answer(part) {
-                        None => {}
+                        None => {
+                            verdicts.extend(table.and_then(|it| lake.state.catalog.later(it, part)))
+                        }
                         Some(Answer::Decided(verdict)) => verdicts.push(verdict),
                         Some(_) => match self.old_verdict(part, lake).await? {
                             Some(verdict) => verdicts.push(verdict),
@@ -285,6 +289,7 @@ fn noted(log: &Log, mut head: Arc<Head>, verdicts: &[Verdict]) -> Arc<Head> {
 /// None if those do not settle the matter.
 async fn young_verdicts(
     lake: &Log,
+    log: LogId,
     parts: &[Undecided],
     wanted: Wanted,
     width: u64,
@@ -306,16 +311,20 @@ async fn young_verdicts(
             _ => None,
         });
     let verdict_on = |part: &Undecided| verdicts.clone().find(|it| it.decides(*part)).cloned();
-    let found: Vec<_> = parts.iter().filter_map(verdict_on).collect();
+    let is_whole = parts.iter().all(|part| verdict_on(part).is_some());
+    let landed =
+        segments.iter().rev().find_map(|it| Some((it.position, it.landed_in(log.table()?)?)));
+    let later = |part: &Undecided| landed.and_then(|(at, place)| Verdict::later(*part, at, place));
+    let found = Vec::from_iter(parts.iter().filter_map(|it| verdict_on(it).or_else(|| later(it))));
     // In less than a generation, no part can have lapsed.
     let others_are_undecided = ended && newest.time.since(oldest.time) < GENERATION;
-    if found.len() < parts.len() && !others_are_undecided {
+    if !is_whole && !others_are_undecided {
         return Ok(None);
     }
     let mut floors = Floors::default();
     floors.note_reported(newest.floors);
     // A lost verdict must not pass for none, nor one that was left in its place for the true one.
-    let needs_end = wanted == Wanted::All && found.len() < parts.len();
+    let needs_end = wanted == Wanted::All && !is_whole;
     let is_relied_on = needs_end || !found.is_empty();
     let checked = Box::pin(async {
         if is_relied_on { lake.check(&Trail::of(&segments), bookmark).await } else { Ok(()) }

@@ -23,7 +23,8 @@ pub(super) struct Reports(Mutex<Kept<(TableId, bool), Made>>);
 type Made = Arc<(Source, Report)>;
 
 /// What a report was made from: a confirmed head, its count of floors, and the parts that had verdicts.
-type Source = (Bookmark, u64, Vec<TxnId>);
+/// Each is given with its lake position, since one may only have said that it would come later (R26).
+type Source = (Bookmark, u64, Vec<(TxnId, u64)>);
 
 impl Reports {
     pub fn new() -> Self {
@@ -48,7 +49,11 @@ impl Reads {
         };
         let head = Box::pin(self.logs.placed(&log, head, &verdicts)).await?;
         let is_whole = target.is_some_and(|target| head.is_recent(target.into()));
-        let source = (head.end(), head.floors.count, verdicts.iter().map(|it| it.txn).collect());
+        let source = (
+            head.end(),
+            head.floors.count,
+            verdicts.iter().map(|it| (it.txn, it.position)).collect(),
+        );
         let last = self.reports.0.lock().get(&(table, is_whole));
         let earlier = match last.as_deref() {
             Some((its, report)) if *its == source => return Ok(report.clone()),

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use ledgerline_commit::Delivery;
-use ledgerline_format::{Answer, Bookmark, LogId, Position, Result, Undecided, Verdict};
+use ledgerline_format::{Answer, Bookmark, LogId, Position, Result, TableId, Undecided, Verdict};
 use ledgerline_log::{Head, Log};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -31,6 +31,9 @@ const LONGEST_CALL: Duration = Duration::from_secs(1);
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Inquiry {
     parts: Vec<Undecided>,
+    /// Their table, if any of them floats (R26).
+    #[serde(default)]
+    table: Option<TableId>,
     /// Any head from this position on will do. By default it must hold all that came before the call.
     at_least: Option<Position>,
 }
@@ -66,9 +69,11 @@ impl Inquiries {
 
 impl Reads {
     /// Answers another relay.
-    pub async fn rule(&self, Inquiry { parts, at_least }: Inquiry) -> Result<Rulings> {
+    pub async fn rule(&self, Inquiry { parts, table, at_least }: Inquiry) -> Result<Rulings> {
         let lake = self.lake_from(at_least, Caller::Reader).await?;
-        let answers = parts.into_iter().filter_map(|part| lake.state.catalog.answer(part));
+        let later = |part| lake.state.catalog.later(table?, part).map(Answer::Decided);
+        let answers =
+            parts.into_iter().filter_map(|it| lake.state.catalog.answer(it).or_else(|| later(it)));
         let verdict =
             |answer| if let Answer::Decided(verdict) = answer { Some(verdict) } else { None };
         Ok(Rulings { position: lake.state.position, verdicts: answers.map(verdict).collect() })
@@ -125,7 +130,8 @@ impl Reads {
             LakesEnd::Told(position) => position,
         };
         let (at_least, relays) = (Some(position), self.relays.clone());
-        let inquiry = Inquiry { parts: head.state.undecided().collect(), at_least };
+        let table = log.id().table().filter(|_| head.state.queue.floating() > 0);
+        let inquiry = Inquiry { parts: head.state.undecided().collect(), table, at_least };
         let ask = async move { Ok(inquire(&relays, inquiry).await.and_then(|it| it.verdicts)) };
         let asked =
             self.inquiries.verdicts.run((log.id(), head.end(), position), Until::ItEnds, ask);

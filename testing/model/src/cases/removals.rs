@@ -68,6 +68,13 @@ impl Rule {
             }
             Self::DateFromClosing => ("transactions/open-pair", AllOrNone),
             Self::PlaceFromTicketsPosition => ("transactions/open-pair", Exact),
+            Self::OnlyBlindPartsFloat => ("transactions/floating-conflicts", Conflicts),
+            Self::BerthAfterLandings => ("transactions/floating-pair", Saved),
+            Self::DateAfterLandings => ("transactions/floating-pair", AllOrNone),
+            Self::BerthFromItsPosition => ("transactions/floating-pair", Exact),
+            Self::AskWhoCameFirst => ("transactions/floating-chain", Exact),
+            Self::FloatOnlyBetweenBarriers => ("transactions/floating-deletes", Fresh),
+            Self::RoomPastBarrier => ("transactions/floating-barrier", AllOrNone),
             Self::BreakCycles => ("transactions/cycle", Progress),
             Self::AllPartsSaved
             | Self::VerdictsInOrder

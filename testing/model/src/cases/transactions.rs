@@ -32,11 +32,16 @@ const TWO_TABLES: Cast = Cast {
     is_brief: false,
     holders: &[],
     mishaps: 0,
+    afloat: &[],
 };
 const ONE_PART: Job = transaction(&[(0, Append)]);
 const BRIEF: Cast = Cast { is_brief: true, has_reader: false, ..TWO_TABLES };
 const OPEN: Cast = Cast { holders: &[0], mishaps: 1, ..TWO_TABLES };
 const ONE_OPEN: Cast = Cast { tables: &[Some("a")], has_reader: false, ..OPEN };
+const AFLOAT: Cast = Cast { afloat: &[0, 1], ..TWO_TABLES };
+const ONE_AFLOAT: Cast =
+    Cast { tables: &[Some("a")], has_reader: false, afloat: &[0], ..TWO_TABLES };
+const FLOATS: &str = "a write passes a floating part";
 const PASSES: &str = "a write passes a part";
 const BOTH_ENDINGS: &[&str] = &["a brief proposal commits", "a brief proposal is not vouched for"];
 
@@ -251,6 +256,114 @@ pub const CASES: &[Case] = &[
             ..OPEN
         }),
         branches: &[PASSES, "a commit verdict is trimmed under a reader"],
+    },
+    Case {
+        name: "transactions/floating-pair",
+        is_short: true,
+        setup: Setup::Transactions(Cast { jobs: &[APPEND_TO_BOTH, APPEND], ..AFLOAT }),
+        branches: &[FLOATS, "an older head does without a committed part"],
+    },
+    Case {
+        name: "transactions/floating-chain",
+        is_short: true,
+        setup: Setup::Transactions(Cast { jobs: &[ONE_PART, ONE_PART, APPEND], ..ONE_AFLOAT }),
+        branches: &[FLOATS, "a part waits to hear of another"],
+    },
+    Case {
+        name: "transactions/floating-conflicts",
+        is_short: true,
+        setup: Setup::Transactions(Cast {
+            jobs: &[transaction(&[(0, Derive)]), APPEND],
+            ..ONE_AFLOAT
+        }),
+        branches: &["a write is refused"],
+    },
+    Case {
+        name: "transactions/floating-deletes",
+        is_short: true,
+        setup: Setup::Transactions(Cast {
+            jobs: &[ONE_PART, transaction(&[(0, Delete(1))]), APPEND],
+            ..ONE_AFLOAT
+        }),
+        branches: &[FLOATS],
+    },
+    Case {
+        name: "transactions/floating-barrier",
+        is_short: true,
+        setup: Setup::Transactions(Cast {
+            jobs: &[ONE_PART, commit(&[(0, Work::Nothing)]), APPEND, ONE_PART],
+            ..ONE_AFLOAT
+        }),
+        branches: &[FLOATS],
+    },
+    Case {
+        name: "transactions/floating-long-chain",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            jobs: &[ONE_PART, ONE_PART, APPEND, APPEND],
+            ..ONE_AFLOAT
+        }),
+        branches: &[FLOATS],
+    },
+    Case {
+        name: "transactions/floating-crossed",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            jobs: &[APPEND_TO_BOTH, APPEND_TO_BOTH, APPEND],
+            ..AFLOAT
+        }),
+        branches: &[FLOATS],
+    },
+    Case {
+        name: "transactions/floating-mixed",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            jobs: &[APPEND_TO_BOTH, DELETE_FROM_BOTH, APPEND],
+            has_reader: false,
+            ..AFLOAT
+        }),
+        branches: &[FLOATS, "a cycle is broken"],
+    },
+    Case {
+        name: "transactions/floating-brief",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            jobs: &[ONE_PART, ONE_PART, transaction(&[(0, Delete(1))])],
+            is_brief: true,
+            ..ONE_AFLOAT
+        }),
+        branches: &["a brief proposal commits"],
+    },
+    Case {
+        name: "transactions/floating-forgetting",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            jobs: &[APPEND_TO_BOTH, APPEND],
+            generations: 2,
+            ..AFLOAT
+        }),
+        branches: &[FLOATS, "a commit verdict is trimmed under a reader"],
+    },
+    Case {
+        name: "transactions/floating-forgotten-chain",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            jobs: &[ONE_PART, ONE_PART, APPEND],
+            generations: 2,
+            ..ONE_AFLOAT
+        }),
+        branches: &[FLOATS],
+    },
+    Case {
+        name: "transactions/floating-beside-open",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            jobs: &[APPEND_TO_BOTH, APPEND, commit(&[(1, Append)])],
+            afloat: &[1],
+            mishaps: 0,
+            ..OPEN
+        }),
+        branches: &[FLOATS, PASSES],
     },
     Case {
         name: "transactions/brief-cycle",

@@ -207,7 +207,7 @@ impl Transactions {
         while let Some((parent, segment)) = &log.last {
             let earlier = world.with_verdicts(parent);
             remarks.require(Promise::Exact, is_prefix(&earlier.commits, &truth.commits));
-            let is_left_out = parent.state.open_parts().any(|entry| {
+            let is_left_out = parent.state.queue.undecided().any(|entry| {
                 let verdict = world.lake.verdicts.iter().find(|it| Some(it.txn) == entry.txn());
                 verdict.and_then(|it| entry.place_by(it)) > Some(parent.state.position)
             });

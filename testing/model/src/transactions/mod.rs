@@ -1,8 +1,9 @@
-//! Transactions across tables: parts, verdicts, names, times and snapshots (R4 to R8, and R21).
+//! Transactions across tables: parts, verdicts, names, times and snapshots (R4 to R8, R21 and R26).
 //!
 //! Drivers keep no state but their tickets. Any part or proposal that could have been sent may
 //! arrive at any later time, which covers crashes, pauses, hedged copies and a second coordinator.
 
+mod floating;
 mod holders;
 mod promises;
 mod reader;
@@ -52,6 +53,8 @@ pub struct Cast {
     pub holders: &'static [usize],
     /// How many of their claims may seem to fail, or be won in a trimmed position.
     pub mishaps: u8,
+    /// The tables to which coordinators offer floating parts.
+    pub afloat: &'static [usize],
 }
 
 pub struct Transactions {
@@ -89,6 +92,8 @@ pub enum Step {
     Note { job: usize, attempt: u32, table: usize },
     Close { job: usize, attempt: u32, table: usize },
     Holder(usize, holders::Step),
+    Pass { table: usize, at: Position },
+    NoteAll { table: usize },
     NextGeneration,
     TrimLake(Position),
     Read(reader::Step),
@@ -175,6 +180,13 @@ impl World {
     }
 }
 
+impl Cast {
+    /// Whether writes may go ahead of this table's parts, so that its positions matter.
+    fn has_places(&self, table: usize) -> bool {
+        self.holders.contains(&table) || self.afloat.contains(&table)
+    }
+}
+
 impl Transactions {
     fn steps_of_job(&self, world: &World, job: usize, steps: &mut Vec<Step>) {
         let Job { parts, is_transaction, .. } = self.cast.jobs[job];
@@ -193,7 +205,8 @@ impl Transactions {
                     let may_be_open = self.cast.holders.contains(&table);
                     steps.extend(may_be_open.then_some(Step::Close { job, attempt, table }));
                     steps.push(Step::TimeOut { job, attempt, table });
-                    steps.push(Step::Note { job, attempt, table });
+                    let is_afloat = self.cast.afloat.contains(&table);
+                    steps.extend((!is_afloat).then_some(Step::Note { job, attempt, table }));
                 }
             }
             let needed = if self.rules.lacks(Rule::AllPartsSaved) { 1 } else { parts.len() };
@@ -231,6 +244,9 @@ impl Transactions {
         if let Some(part) = part.as_mut().filter(|_| self.cast.holders.contains(&table)) {
             part.open_in = (!is_again).then_some(TableId(table as u64));
         }
+        if let Some(part) = part.as_mut().filter(|_| self.cast.afloat.contains(&table)) {
+            part.floats_in = Some(TableId(table as u64));
+        }
         Some(Request::Write(Write { is_brief, ..work.write(txn.request, part) }))
     }
 
@@ -243,13 +259,15 @@ impl Transactions {
         remarks: &mut Remarks,
     ) {
         let Some(request) = self.request(world, txn, table, is_again) else { return };
-        world.tables[table] = match self.cast.holders.contains(&table) {
+        world.tables[table] = match self.cast.has_places(table) {
             true => self.by_rival(&world.tables[table], &[], std::slice::from_ref(&request)),
             false => world.tables[table].submit(&[&request], self.rules),
         };
         let held = if is_again { &mut world.whole_tickets } else { &mut world.tickets };
         match world.tables[table].state.answer(&request) {
-            Some(Answer::Placed(ticket)) if !held.contains_key(&(txn, table)) => {
+            Some(Answer::Placed(ticket) | Answer::Afloat(ticket))
+                if !held.contains_key(&(txn, table)) =>
+            {
                 let is_late = world.lake.verdicts.iter().any(|verdict| verdict.txn == txn);
                 remarks.reach_if(is_late, "a part arrives after its verdict");
                 held.insert((txn, table), Digested::new(ticket));
@@ -263,9 +281,10 @@ impl Transactions {
         let job = self.cast.jobs[job_of(txn.request)];
         let naming = job.naming.map(|names| naming(job.parts[0].0, names));
         let tables = job.parts.iter().map(|(table, _)| TableId(*table as u64));
-        let tables = tables.filter(|_| !self.cast.holders.is_empty()).collect();
+        let tables =
+            tables.filter(|_| self.cast.holders.len() + self.cast.afloat.len() > 0).collect();
         let proposal = Proposal::new(txn, tables, tickets, naming);
-        let (is_brief, request) = (proposal.is_brief(), Request::Propose(proposal));
+        let (is_brief, request) = (proposal.is_brief(), Request::propose(proposal));
         let decided = world.lake.verdicts.len();
         world.lake = world.lake.submit_to_lake(&request, self.rules);
         for verdict in &world.lake.verdicts[decided..] {
@@ -274,7 +293,7 @@ impl Transactions {
                 Ruling::Refuse(_) => "a verdict refuses a name",
                 Ruling::Commit { .. } if verdict.txn != txn => "a waiting proposal gets its turn",
                 Ruling::Commit { .. } if txn.attempt > 0 => "a second attempt commits",
-                Ruling::Commit { .. } => continue,
+                Ruling::Commit { .. } | Ruling::Later(_) => continue,
             });
         }
         match world.lake.state.answer(&request) {
@@ -299,7 +318,7 @@ impl Transactions {
                 abort(part)
             }
         };
-        world.tables[table] = match self.cast.holders.contains(&table) {
+        world.tables[table] = match self.cast.has_places(table) {
             true => self.by_rival(&world.tables[table], &[verdict], &[]),
             false => world.tables[table].note(&verdict),
         };
@@ -351,8 +370,7 @@ impl Protocol for Transactions {
         let mut tables = Vec::new();
         for (table, name) in self.cast.tables.iter().enumerate() {
             let clock = if table == 0 { FAST_CLOCK } else { Time(0) };
-            let new =
-                if self.cast.holders.contains(&table) { work::busy_table } else { work::new_table };
+            let new = if self.cast.has_places(table) { work::busy_table } else { work::new_table };
             tables.push(name.map_or_else(|| Ledger::empty(clock), |_| new(clock)));
             if name.is_some() {
                 let ruling = Ruling::commit(Time(0), Some(naming(table, (None, *name))));
@@ -374,6 +392,11 @@ impl Protocol for Transactions {
         for (index, holder) in world.holders.iter().enumerate() {
             let own = holder.steps(world, world.mishaps < self.cast.mishaps);
             steps.extend(own.into_iter().map(|step| Step::Holder(index, step)));
+        }
+        for &table in self.cast.afloat {
+            steps
+                .extend(self.passages(world, table).into_iter().map(|at| Step::Pass { table, at }));
+            steps.push(Step::NoteAll { table });
         }
         if world.generations < self.cast.generations {
             steps.push(Step::NextGeneration);
@@ -420,6 +443,8 @@ impl Protocol for Transactions {
             }
             Step::Close { job, attempt, table } => self.close(world, txn(job, attempt), table),
             Step::Holder(index, step) => self.hold(world, index, step, remarks),
+            Step::Pass { table, at } => self.pass(world, table, at, remarks),
+            Step::NoteAll { table } => self.note_all(world, table, remarks),
             Step::NextGeneration => {
                 world.generations += 1;
                 world.lake = world.lake.age(self.rules);

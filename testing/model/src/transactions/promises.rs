@@ -2,6 +2,7 @@
 
 use ledgerline_format::{Answer, Commit, Proposal, Ruling, TableId, Time, Undecided};
 
+use super::floating::later;
 use super::{Lookup, Transactions, World, is_commit, job_of, look_up};
 use crate::ledger::Ledger;
 use crate::rules::Rule;
@@ -19,11 +20,10 @@ impl World {
 
     /// The same of any head of a table.
     pub(super) fn with_verdicts(&self, table: &Ledger) -> Ledger {
-        table.state.undecided().fold(table.clone(), |table, part| {
-            match look_up(&self.lake, 0, part) {
-                Lookup::Found(verdict) => table.overlaid(&verdict),
-                Lookup::Pending | Lookup::Lost => table,
-            }
+        let told = later(&self.lake, table).iter().fold(table.clone(), |log, it| log.overlaid(it));
+        table.state.undecided().fold(told, |table, part| match look_up(&self.lake, 0, part) {
+            Lookup::Found(verdict) => table.overlaid(&verdict),
+            Lookup::Pending | Lookup::Lost => table,
         })
     }
 
@@ -77,6 +77,10 @@ impl Transactions {
             self.check_conflicts(at, commits, remarks);
         }
         self.cast.holders.iter().for_each(|table| self.check_places(world, *table, remarks));
+        for &table in self.cast.afloat {
+            self.check_places(world, table, remarks);
+            self.check_floating(world, table, remarks);
+        }
         self.check_times(world, &tables, remarks);
         self.check_names(world, remarks);
         self.check_write_skew(world, remarks);

@@ -2,6 +2,7 @@
 
 use ledgerline_format::{Answer, Commit, TableId, TxnId};
 
+use super::floating::later;
 use super::promises::{Jobs, is_prefix};
 use super::{Lookup, Transactions, World, abort};
 use crate::ledger::Ledger;
@@ -99,9 +100,11 @@ impl Transactions {
         snapshot: &mut Snapshot,
         remarks: &mut Remarks,
     ) -> Option<Ledger> {
-        let mut copy = table.clone();
+        let mut copy =
+            later(&snapshot.lake, table).iter().fold(table.clone(), |log, it| log.overlaid(it));
         for part in table.state.undecided() {
             let verdict = match self.look_up(&snapshot.lake, world.floor, part) {
+                Lookup::Pending if table.state.queue.floating() > 0 => continue,
                 Lookup::Pending => break,
                 Lookup::Found(verdict) => verdict,
                 Lookup::Lost

@@ -8,6 +8,7 @@ use ledgerline_format::{
 };
 
 use super::Evidence;
+use super::places::floats;
 use crate::history::Reply;
 use crate::world::{Past, World};
 
@@ -46,6 +47,7 @@ pub fn count(world: &World, evidence: &Evidence, past: &Past) {
     for segment in segments {
         world.add("log: segment of several records", u64::from(segment.records.len() > 1));
         world.add("log: segment that holds the next position", u64::from(segment.holds));
+        world.add("floating part: a table told how far it had landed", segment.landed.len() as u64);
         segment.records.iter().filter_map(record).for_each(|what| world.count(what));
     }
     for (txn, ruling) in truth.tables.values().flat_map(|table| &table.parts) {
@@ -55,7 +57,15 @@ pub fn count(world: &World, evidence: &Evidence, past: &Past) {
     }
     for table in truth.tables.values() {
         let passed = table.commits.windows(2).filter(|pair| pair[0].position > pair[1].position);
-        world.add("open part: a later write went ahead", passed.count() as u64);
+        for pair in passed {
+            let overtaken = &table.segments[pair[1].position as usize - 1];
+            let floated = overtaken.records.iter().any(floats);
+            world.count(match (floated, truth.verdicts.has_request(pair[0].request)) {
+                (false, _) => "open part: a later write went ahead",
+                (true, false) => "floating part: a later write went ahead",
+                (true, true) => "floating part: a later part went ahead",
+            });
+        }
     }
     for (table, commit) in truth.commits() {
         let Some(basis) = commit.intent.as_ref().and_then(|intent| intent.basis) else { continue };
@@ -126,13 +136,16 @@ fn record(record: &Record) -> Option<&'static str> {
             return (checkpoint.number % STRETCH == 0).then_some("write set: a stretch ended");
         }
         Record::Accepted { part: Some(part), .. } if part.open_in.is_some() => "open part: saved",
+        Record::Accepted { .. } if floats(record) => "floating part: saved",
+        Record::Note(note) if !note.is_final() => "floating part: noted as later",
         Record::Accepted { .. } | Record::Note(_) => return None,
         Record::Refused { refusal: why, .. } => return refusal(why),
+        Record::Proposal(it) if !it.afloat.is_empty() => "floating part: waited behind a barrier",
         Record::Proposal(it) if it.is_brief() => "log: brief proposal that had to wait",
         Record::Proposal(_) => "log: proposal that had to wait",
         Record::Verdict(verdict, _) => match verdict.ruling {
             Ruling::Commit { .. } => "verdict: commit",
-            Ruling::Abort => "verdict: abort",
+            Ruling::Abort | Ruling::Later(_) => "verdict: abort",
             Ruling::Refuse(_) => "verdict: name refused",
         },
     })

@@ -1,17 +1,32 @@
-//! The order in which a table's accepted records take effect, where some go ahead of open parts (R21).
+//! The order in which a table's accepted records take effect, where some go ahead of open or
+//! floating parts (R21, R26).
 
-use ledgerline_format::{Action, Operation, Record, Segment, TxnId};
+use ledgerline_format::{Action, Operation, Record, Segment, Time, TxnId};
+
+use super::verdicts::Verdicts;
 
 /// The accepted records so far in their order, each with whether it is open.
 #[derive(Default)]
 pub struct Places<'a>(Vec<(&'a Segment, &'a Record, bool)>);
 
 impl<'a> Places<'a> {
-    pub fn of(segments: &'a [Segment]) -> Self {
+    pub fn of(segments: &'a [Segment], verdicts: &Verdicts) -> Self {
         let mut places = Self::default();
         for segment in segments {
             places.begin(segment);
             segment.records.iter().for_each(|record| places.add(segment, record));
+        }
+        let runs = places.0.split_mut(|(_, record, _)| is_barrier(record));
+        for run in runs.filter(|run| run.iter().any(|(_, record, _)| floats(record))) {
+            run.sort_by_key(|(segment, record, _)| {
+                let berth = match (txn_of(record), record) {
+                    (Some(txn), Record::Accepted { part: Some(part), .. }) => {
+                        verdicts.berth(txn, part, segment.position)
+                    }
+                    _ => None,
+                };
+                berth.unwrap_or((segment.position, Time::MIN))
+            });
         }
         places
     }
@@ -55,6 +70,21 @@ impl<'a> Places<'a> {
 
     fn close(&mut self, before: usize) {
         self.0[..before].iter_mut().for_each(|it| it.2 = false);
+    }
+}
+
+pub fn floats(record: &Record) -> bool {
+    matches!(record, Record::Accepted { part: Some(part), .. } if part.floats_in.is_some())
+}
+
+fn is_barrier(record: &Record) -> bool {
+    match record {
+        Record::Accepted { part: Some(_), .. } => !floats(record),
+        Record::Accepted { action: Action::Change(it), .. } => {
+            it.definition.is_some() || it.operation == Operation::Drop
+        }
+        Record::Accepted { action, .. } => matches!(action, Action::Nothing | Action::Fence(_)),
+        _ => false,
     }
 }
 

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_format::{
-    Action, IdSet, Record, Refusal, Reservation, Ruling, TableId, Time, layout,
+    Action, IdSet, Record, Refusal, Reservation, Ruling, Segment, State, TableId, Time, layout,
 };
 
-use super::places::{Places, txn_of};
+use super::places::{Places, floats, txn_of};
 use super::{Evidence, Finding, require};
 use crate::history::Reserving;
 use crate::world::{Past, World};
@@ -80,12 +80,23 @@ fn decisions<'a>(evidence: &'a Evidence, table: TableId, past: &Past) -> Vec<Dec
     let (mut decisions, mut held) = (Vec::new(), Held::default());
     // Whether each noted part commits, and how many records have left the queue.
     let (mut places, mut notes, mut done) = (Places::default(), BTreeMap::new(), 0);
-    for segment in &evidence.truth.tables[&table].segments {
+    // Which records have passed floating parts by then is left to the code under test.
+    let segments = &evidence.truth.tables[&table].segments;
+    let mut afloat = segments.iter().flat_map(|it| &it.records).any(floats).then(State::default);
+    let mut commits = Vec::<ledgerline_format::Commit>::new();
+    for segment in segments {
         let written = past.lives[&layout::segment(table.into(), segment.position)].written;
         let time = segment.time;
         places.begin(segment);
+        let begun = Segment { records: Vec::new(), ..segment.clone() };
+        afloat.iter_mut().for_each(|state| state.apply(&begun, &mut commits));
         for record in &segment.records {
-            for (_, earlier, _) in places.from(done).take_while(|(.., is_open)| !is_open) {
+            for commit in std::mem::take(&mut commits) {
+                held.0.retain(|_, (files, _)| files.is_disjoint(&commit.change.remove));
+            }
+            afloat.iter_mut().for_each(|state| state.record(record, &mut commits));
+            let placed = places.from(done).take_while(|(.., is_open)| !is_open && afloat.is_none());
+            for (_, earlier, _) in placed {
                 let fate = txn_of(earlier).map_or(Some(&true), |txn| notes.get(&txn));
                 let Some(commits) = fate else { break };
                 if let (Record::Accepted { action: Action::Change(it), .. }, true) =

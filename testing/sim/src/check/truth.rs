@@ -163,7 +163,9 @@ impl Table {
     fn new(id: TableId, segments: Vec<Segment>, lake_log: &Verdicts, history: &History) -> Self {
         let mut table = Self::default();
         let mut is_held_up = false;
-        for (&Segment { mut time, position, .. }, record, _) in Places::of(&segments).from(0) {
+        for (&Segment { mut time, position, .. }, record, _) in
+            Places::of(&segments, lake_log).from(0)
+        {
             let Record::Accepted { id: request, action, part, time: own } = record else {
                 continue;
             };

@@ -166,6 +166,14 @@ pub fn all_or_none(Evidence { truth, .. }: &Evidence) -> Finding {
     for (id, table) in &truth.tables {
         for record in table.segments.iter().flat_map(|segment| &segment.records) {
             let Record::Note(note) = record else { continue };
+            if let Ruling::Later(place) = note.ruling {
+                let verdict = truth.verdicts.on(note.txn);
+                let is_kept = verdict.is_none_or(|it| {
+                    it.position > note.position && it.berth_in(*id).is_none_or(|at| at >= place)
+                });
+                require!(is_kept, "{id} noted {note:?}, and the lake log says {verdict:?}");
+                continue;
+            }
             let part = table.parts.iter().find(|(txn, _)| *txn == note.txn);
             let ruling = part.and_then(|(_, ruling)| ruling.as_ref());
             let commits = |ruling: &Ruling| matches!(ruling, Ruling::Commit { .. });

@@ -153,6 +153,7 @@ impl Process {
             timeout: settings.timeout,
             checkpoint_every: settings.checkpoint_every,
             opens_among: self.world.plan.opens_among,
+            floats_among: self.world.plan.floats_among,
             pack_bytes: settings.pack_bytes,
             ..Options::default()
         }

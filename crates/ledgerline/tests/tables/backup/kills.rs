@@ -271,3 +271,12 @@ fn no_round_leaves_a_committed_part_open() {
         assert_no_round_tears(&sites, |_| sites.home.process(Via::Relay), SECOND / 50).await;
     });
 }
+
+#[test]
+fn no_round_leaves_a_committed_part_afloat() {
+    on_seeds(async |mut sites| {
+        sites.home.options.floats_among = 1;
+        let _relay = sites.home.start_relay("r").await;
+        assert_no_round_tears(&sites, |_| sites.home.process(Via::Relay), SECOND / 50).await;
+    });
+}
