@@ -33,8 +33,8 @@ CATCH_UP_POLLS = 240  # of a second each
 AT_ONCE = 16  # segments that are fetched
 KINDS = ["append"] * 4 + ["put"] * 4 + ["remove"]
 HOT_KEYS = 3, 4, 5, 6  # a bump counts key 5
-# In MessagePack: a part's `open_in`, and a write's label.
-OPEN, LABEL = b"\xa7open_in", re.compile(rb"<(\d{6})>")
+# In MessagePack: a part's `open_in` or `floats_in`, and a write's label.
+OPEN, LABEL = re.compile(rb"\xa7open_in|\xa9floats_in"), re.compile(rb"<(\d{6})>")
 
 
 def body_of(segment: bytes) -> bytes:
@@ -260,7 +260,7 @@ class Overtaker(Director):
         counts = Counter[str]()
         for home in self._homes:
             log = b"".join(_segments(self.place, home))
-            counts["open parts"] += log.count(OPEN)
+            counts["open parts"] += len(OPEN.findall(log))
             counts["overtakings"] += self._burst.overtakings([*map(int, LABEL.findall(log))])
         return counts
 
@@ -291,7 +291,7 @@ class Witness(Actor):
     def _look(self, path: str, body: bytes) -> None:
         if "/tables/" in path and "/log/" in path and body.startswith(b"LDGL"):
             with suppress(OSError):  # only a range of it
-                if OPEN in body_of(body):
+                if OPEN.search(body_of(body)):
                     self._opened.add(path)
 
     def turn(self) -> None:
