@@ -43,6 +43,13 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [many-tables.md](many-tables.md): every request of a lake of many tables, its floor, and what limits the fleet.
 - [fleet.md](fleet.md): what gives way on up to 60 machines, how relays scale out, and the loss of a zone.
 - [where-the-time-goes.md](where-the-time-goes.md): `fleet` at full size, by phase and by machine, with [the full tables](runs/fleet-times.md).
+- [first-commits.md](first-commits.md): three calls for five, a bound on looks for lost segments, and a budget that outlasted a stall.
+- [readers-at-full-size.md](readers-at-full-size.md): the least gets that a fresh read needs, and how pins, names, beacons and manifests were kept from filling one prefix or a relay's link.
+- [bytes-for-time.md](bytes-for-time.md): how many copies of the rows a relay puts, and why one cannot have the same tail.
+- [the-cost-of-a-small-append.md](the-cost-of-a-small-append.md): the writer's profile, and smaller files.
+- [merging-by-spans.md](merging-by-spans.md): compaction fetches each segment and pack once for all partitions.
+- [slow-relays.md](slow-relays.md): how a relay tells that its own load is not why it is slow, and stands aside.
+- [cheaper-reactions.md](cheaper-reactions.md): what a late, lost or restarted relay costs its callers.
 - [transactions-at-scale.md](transactions-at-scale.md): what transactions wait for on separate machines, why only stuck attempts are aborted, and why the slowest put still holds up everybody.
 - [merging-floods.md](merging-floods.md): why all maintainers merge the small files of a very busy table.
 - [work-that-follows-the-tables.md](work-that-follows-the-tables.md): the starts of relays and maintainers in a large lake, polls for subscribers, and how often small files are merged.
@@ -150,6 +157,9 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [store-disks.md](store-disks.md): the store's two engines, corruption, and full disks.
 - [store-ballast.md](store-ballast.md): how deletes find room on a disk that another program has filled.
 - [store-speed.md](store-speed.md): a pause that was not in the store, reads with one witness, and shedding.
+- [store-falter.md](store-falter.md): a virtual disk that takes 280 MB a second of new bytes, and long uploads that give way.
+- [store-requests.md](store-requests.md): packets and wake-ups, clients that know the leader, and what did not help.
+- [store-starved.md](store-starved.md): a starved node hands over its shards, and clients avoid it.
 - [store-write-once.md](store-write-once.md): the disk was the limit of `tenfold`, so large entries are written once.
 - [store-bytes.md](store-bytes.md): every byte that `tenfold` writes, and how half of them were spared.
 - [store-old-disk.md](store-old-disk.md): a node that returns with an old copy of its disk, which Raft does not allow for.

@@ -945,3 +945,8 @@ One that is marked open may be so only in part, and its file says which.
 - [A write from a query of its own serializable table had write skew](a-write-from-its-own-query-had-write-skew.md)
 - [`adopt` took the files of a subfolder that Spark passes over](a-stray-subfolder-was-adopted.md)
 - [A full relay closed each new connection to admit the next](full-relay-closed-its-new-callers.md)
+- [A merge from a table read every commit that it had missed](a-merge-from-a-table-read-every-commit-that-it-had-missed.md)
+- [A relay that was slow but answered kept its logs, and held up all transactions](a-slow-relay-kept-its-logs.md)
+- [Relays that had become slower gave each other up again and again](late-relays-were-given-up-again-and-again.md)
+- [One broken connection gave up a living relay](one-broken-connection-gave-up-a-relay.md)
+- [Inboxes on a full store collapsed if their leaders had just resigned](inboxes-collapsed-after-a-lull.md)
