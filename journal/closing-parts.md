@@ -1,5 +1,7 @@
 # Open parts are closed by a message
 
+Only the transactions of 0.4.0 still go this way. Others have [floating parts](floating-parts.md).
+
 **Problem.** A lone write waited for the verdict of every part ahead of it, and so for the slowest table of every transaction ahead. On 92 machines an append to a quiet table waited 1,036 ms at the median for a put of 87, behind parts that waited for one starved relay.
 [Parts that were open until a time](open-parts.md) cured that, but their verdicts raced the segments that closed them. A crash between the two left a reader that may not write with no answer, so they were off by default.
 
@@ -127,7 +129,7 @@ The black-box check's `check-openings` passed once, with default settings and wr
 
 ## Not built: the lake log orders everything
 
-Parts could be closed by nobody. Each table would tell the lake log's committer how far it has landed, and a verdict would take the latest such position as its place. A lone write behind an undecided part would wait for one lake segment, which either has that verdict or says that it will come later.
+It has [since been built](floating-parts.md). Parts could be closed by nobody. Each table would tell the lake log's committer how far it has landed, and a verdict would take the latest such position as its place. A lone write behind an undecided part would wait for one lake segment, which either has that verdict or says that it will come later.
 Transactions then wait for no other, and need no order. In the model that is no better for appends today, and far better for transactions. With several segments in flight it gives 74 / 127 and 143 / 236, where the built rule gives 83 / 146 and 239 / 335.
 But every busy table's appends would need a record in the lake log, and notes would have to copy those before it is trimmed. It is the design to try if transactions must get faster.
 

@@ -80,7 +80,7 @@ In the third column nothing failed, and a transaction still took a second. Parts
 | Parts kept out of packs | 346 / 1,424 | 616 / 1,823 | 1,399 / 2,481 |
 
 No tactic gets near the first row. The last helps most, but by arithmetic it adds 57 MB a second of copies to the hottest relay's link, so it was not kept.
-**The cure is [the design in which the lake log orders everything](closing-parts.md#not-built-the-lake-log-orders-everything),** where a write waits for no other table. It changes the format, and is not built.
+**The cure is [the design in which the lake log orders everything](closing-parts.md#not-built-the-lake-log-orders-everything),** where a write waits for no other table. It changes the format, and has [since been built](floating-parts.md).
 
 ## On one machine
 
