@@ -15,6 +15,7 @@ A relay compares itself with its peers, by what their answers to its pings say. 
 | Its timers count, beside its pings | With two relays, pings cannot tell which is slow |
 | Its get of the roster counts | A relay may be far only from the bucket. All relays read that key equally often, so a slow shard or a slow store shows in all alike. A quantile of all gets was not used, since a busy relay's moves sooner than an idle one's |
 | An idle relay leaves too | The move is then free, and the slowness cannot be its load's |
+| One moves at a time, and the heir of the lake log keeps it for a minute | At half of `fleet`, on machines that lost 10 to 60% of their cores by turns, four relays stood aside within 35 s and five were the coordinator. Each such move aborted most attempts, and the run collapsed. This rule came afterwards, and has not run there |
 | Two thirds must stay | Hosts fail in turn, and each absence lasts 30 s or more |
 
 A relay that slowly reaches its limit has carried nearly that load well, so it leaves once. Its heir has never carried so much, and stays. The first is then well and its heir is not, so it returns and forgets what it had carried. No table goes round the ring.

@@ -10,11 +10,12 @@ use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use ledgerline_format::LogId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::{LONG_QUEUE, Relay};
+use crate::{LONG_QUEUE, Member, Relay};
 
 const TICK: Duration = Duration::from_millis(25);
 /// A wait counts for no more than this, so that one pause does not pass for lasting slowness.
@@ -28,6 +29,10 @@ const MORE_LOAD: f64 = 1.25;
 const SLOW_FOR: Duration = Duration::from_secs(2);
 /// A peer that is slow for this long cannot stand aside itself, so it needs help.
 const BURDENED_FOR: Duration = Duration::from_secs(3);
+/// Once a relay has left the roster, no other stands aside for this long.
+const BETWEEN_MOVES: Duration = Duration::from_secs(5);
+/// Its heir keeps the lake log for longer, since each move of that aborts the transactions under way.
+const BETWEEN_COORDINATORS: Duration = Duration::from_mins(1);
 /// It returns when it has been well for this long, which doubles each time that it must leave again.
 const FIRST_ABSENCE: Duration = Duration::from_secs(30);
 const LONGEST_ABSENCE: Duration = Duration::from_mins(16);
@@ -101,7 +106,7 @@ struct Judge {
     best_load: f64,
     /// How long it had to be well the last time, and when it returned.
     last_absence: Option<(Duration, Instant)>,
-    /// Until when it serves however slow it is, since its peers did no better.
+    /// Until when it serves however slow it is, since its peers did no better or one has just left.
     stays_until: Option<Instant>,
     /// The most relays that have lately served, and when they last did.
     most_relays: Option<(usize, Instant)>,
@@ -186,6 +191,17 @@ impl Judge {
         self.aside.is_some()
     }
 
+    /// Takes in a change of the roster.
+    fn note_roster(&mut self, before: &[Member], now: &[Member], me: &Member) {
+        let coordinates =
+            |listed: &[Member]| listed.iter().max_by_key(|it| it.score(LogId::Lake)) == Some(me);
+        if now.len() < before.len() && before.contains(me) {
+            let is_heir = coordinates(now) && !coordinates(before);
+            let span = if is_heir { BETWEEN_COORDINATORS } else { BETWEEN_MOVES };
+            self.stays_until = self.stays_until.max(Some(Instant::now() + span));
+        }
+    }
+
     /// Not once a third are gone, or hosts that fail in turn would leave too few for the load.
     fn can_spare(&mut self, relays: usize) -> bool {
         let lately =
@@ -210,11 +226,16 @@ impl Relay {
     /// Makes no request: the pings and the gets that it goes by are made anyway.
     pub(crate) async fn watch_own_pace(&self) -> Infallible {
         let (mut judge, mut timers) = (Judge::default(), Mean::<16>::default());
+        let mut listed = Vec::new();
         loop {
             let began = Instant::now();
             sleep(TICK).await;
             let span = began.elapsed().min(LONGEST_SAMPLE);
             timers.note(span.saturating_sub(TICK));
+            let before = std::mem::replace(&mut listed, self.relays.listed());
+            if listed.contains(&self.me) {
+                judge.note_roster(&before, &listed, &self.me);
+            }
             let contacts = self.relays.peers();
             // Pings of a single peer do not tell which of the two is slow.
             let mut pings = Vec::from_iter(contacts.iter().map(|(_, it)| it.usual_ping()));

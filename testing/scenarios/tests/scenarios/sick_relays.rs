@@ -147,6 +147,21 @@ fn relays_that_fall_sick_in_turn_leave_only_until_a_third_are_gone() {
 }
 
 #[test]
+fn the_heir_of_the_lake_log_keeps_it_for_a_while_though_it_falls_sick_too() {
+    crate::meets_its_limit_on(1..5, async |seed| {
+        let load = busy_lake(seed, SECOND * 8).await;
+        let moves = follow_roster(&load.world);
+        for _ in 0..2 {
+            let coordinator = owner(&load.world, LogId::Lake).await;
+            sicken(&load.world, coordinator, Sickness::FarFromBucket, |_| true);
+            load.offer(30.0, SECOND * 10).await;
+        }
+        let moves = moves.lock();
+        if moves.len() == 1 { Ok(()) } else { Err(format!("{moves:?}")) }
+    });
+}
+
+#[test]
 fn nobody_moves_for_one_pause_or_when_most_relays_or_the_store_are_slow() {
     crate::meets_its_limit_on(0..24, async |seed| {
         let load = busy_lake(seed, SECOND * 25).await;
