@@ -21,8 +21,8 @@ const INNER_AT: usize = 15;
 #[derive(Debug)]
 pub struct Older(pub Arc<dyn Bucket>);
 
-/// The object with the version of its frame moved by one.
-fn shifted(object: &[u8], step: i8) -> Bytes {
+/// The object with another version of its frame.
+fn shifted(object: &[u8], version: fn(u8) -> u8) -> Bytes {
     fn seal(frame: &mut [u8]) {
         let checksum = crc32c::crc32c(&frame[VERSION_AT..]);
         frame[4..VERSION_AT].copy_from_slice(&checksum.to_le_bytes());
@@ -32,7 +32,7 @@ fn shifted(object: &[u8], step: i8) -> Bytes {
     let frame = bytes.get_mut(end.map_or(0..object.len(), |end| INNER_AT..end)).unwrap_or_default();
     let is_sound = ledgerline_format::backup::has_sound_frames(frame);
     if is_sound && frame.get(VERSION_AT + 1).is_some_and(|kind| RAISED.contains(kind)) {
-        frame[VERSION_AT] = frame[VERSION_AT].wrapping_add_signed(step);
+        frame[VERSION_AT] = version(frame[VERSION_AT]);
         seal(frame);
         seal(&mut bytes);
     }
@@ -51,7 +51,7 @@ fn in_format(key: &str, object: Bytes, format: Format) -> Bytes {
 }
 
 fn stored(key: &str, object: Bytes) -> Bytes {
-    shifted(&in_format(key, object, Format::First), -1)
+    shifted(&in_format(key, object, Format::First), |version| version - 1)
 }
 
 #[async_trait]
@@ -60,7 +60,8 @@ impl Bucket for Older {
         let Some(Object { bytes, modified }) = self.0.get(key, None).await? else {
             return Ok(None);
         };
-        let bytes = in_format(key, shifted(&bytes, 1), Format::Second);
+        let as_seen = |version| if version == 1 { 2 } else { codec::VERSION + 1 };
+        let bytes = in_format(key, shifted(&bytes, as_seen), Format::Second);
         let within = |at: u64| bytes.len().min(at as usize);
         let range = range.map_or(0..bytes.len(), |it| within(it.start)..within(it.end));
         Ok(Some(Object { bytes: bytes.slice(range), modified }))
