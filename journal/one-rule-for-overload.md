@@ -84,6 +84,19 @@ If it is judged after two cuts, when the budget is at its least and gets are lat
 **Transactions on a full link: the backlog outlasts the test's pause.** On seed 5 of 24, 3 of 13 new commits take 1.05 to 1.24 s, where the limit is 1. Twice the best rate for 20 s takes at least 27 s to clear at a quarter of it, and the test looks after 30.
 On that seed the backlog is still going, with half a megabyte in progress on a link of 1 MB a second, so a new commit first waits half a second. With a share of 0.35 for the backlog, all 24 seeds pass. But appends to one table then keep only 36 of 45 a second on one seed of three, and fail their test.
 
+Once [parts floated](floating-parts.md), more transactions were under way on that link, and the test failed on one of its own seeds. So the share is now a quarter. The other scenarios of full links, slow stores and surges pass with it, those of appends to one table too.
+
+| On twelve seeds | Seeds that missed | The longest new commit, ms | The best rate with 4 KB parts |
+|---|--:|--:|--:|
+| A half, with parts that do not float | 1, by its rate | 907 | 21 to 96 |
+| A half | 2 | 1,148 | 87 to 98 |
+| A half, and a budget that grows only while a fifth of its slack is left | 2 | 1,167 | 93 to 98 |
+| A half, and a budget that gets no slack | None | 887 | 67 to 83 |
+| 0.35 | None | 961 | 87 to 98 |
+| **A quarter** | None | 810 | 87 to 98 |
+
+How much longer a backlog then takes to go was not measured.
+
 **Readers who fill a link.** On seed 14, of 7 to 14, 12 of 1,000 commits take over 3 s, with the first remedy or without. Why was not found.
 
 ## The coordinator's turns

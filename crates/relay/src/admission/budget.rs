@@ -34,7 +34,7 @@ const GROWTH: f64 = 0.15;
 /// The same after an experiment that was in vain.
 const QUICK_GROWTH: f64 = 1.0;
 /// While no new call waits, a backlog fills only this share of the budget, and gets no slack.
-const BACKLOGS_SHARE: f64 = 0.5;
+const BACKLOGS_SHARE: f64 = 0.25;
 /// An experiment is judged after so many cuts. It has helped if the delay has fallen to this share of its peak.
 const CUTS: u32 = 3;
 const RELIEF: f64 = 0.75;
