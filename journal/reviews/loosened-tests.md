@@ -85,3 +85,8 @@ A model that wrote none of these changes read them. It ran those that are marked
 | The outside case of an import that may not look above its folder, run | **It had been missed.** It excuses `InvalidInputError`, and so passed on the refusal of the listing. With `trust_listing`, which it now has, it meets its own two refusals again |
 | The outside case of a partial upsert in a transaction that yields, run | It follows [a new promise](../../spec/conflicts.md#yielding), by which the stream's row wins in every table. It still demands no refusal and an exact row. Only its control now shows that the upsert is saved |
 | The outside case of the newer of two rows, run | It follows a new promise, by which a key's rows have no order. It demands the refusal, and that all three rows are unchanged. It and its control now expect the same, and their names are out of date |
+
+## A load that reaches the catalog twice
+
+The black-box check `meddling` failed once on a refusal that the catalog's rule gives. The meddler had delivered an engine's load twice, with a commit between the two. The catalog judges a write by its client's oldest load, and cannot know which answer was used.
+The checker `sound` now allows that refusal only in a run that repeats calls, and only if the version that it names was still the latest acknowledged when the attempt began, and is older than the one that the engine saw. Two doctored records show that it still catches the others.

@@ -354,6 +354,20 @@ def _replay_came_too_late(history, attempt):
     return any(_may_expire(history, t, min(versions[t]), at) for t in forgetful & set(versions))
 
 
+def _load_came_twice(history, attempt):
+    """The catalog judges a write by its client's oldest load, even one that was only a copy.
+
+    That load is of this attempt, so its version was still the latest when the attempt began.
+    """
+    message = attempt["reply"].get("message", "")
+    named = re.search(r'this client loaded version (\d+) of \\"(\w+)\\" earlier', message)
+    if not named or not any(it["name"] == "calls_twice" for it in history.events["fault"]):
+        return False
+    version, table = int(named[1]), named[2]
+    latest = history.acknowledged[table].before(attempt["began"])
+    return latest <= version < attempt.get("saw", {}).get(table, 0)
+
+
 def sound(history):
     """No call meets corruption, a missing file, or an error that its documents do not name."""
     for event in history.events["failed"]:
@@ -375,6 +389,8 @@ def sound(history):
         if error == "AlreadyExistsError" and _replay_came_too_late(history, attempt):
             continue
         if error == "InvalidInputError" and history.shut_out(attempt["reply"], attempt["began"]):
+            continue
+        if error == "HTTP 400" and _load_came_twice(history, attempt):
             continue
         if error and error not in PASSING_ERRORS | {"ConflictError", "ExpiredError"}:
             yield str(history.writes[attempt["tag"]])

@@ -104,6 +104,19 @@ def refuse_append(error):
     return doctor
 
 
+def refuse_by_earlier_load(began, fault="calls_twice"):
+    """An engine that saw the transfer is refused for a load from before it."""
+
+    def doctor(record):
+        record.note("fault", 12, name=fault)
+        record.send(began, 9, {"a": [["add", 0, 1, 1]]})
+        record.find("send", tag=9)["saw"] = {"a": 2}
+        message = r"this client loaded version 1 of \"a\" earlier"
+        record.note("reply", 28, attempt=9, outcome="refused", error="HTTP 400", message=message)
+
+    return doctor
+
+
 def lose_append(version, began=15, winner="python", **facts):
     """An append loses to a version of `a`. The transfer, which is the second, came by `winner`."""
 
@@ -485,6 +498,8 @@ DOCTORED = {
         "only a part with the name expired": replay_transfer(at=700, unnamed=["b"]),
         "the next batch came without the name": replay_after_a_transaction(unnamed=["a"]),
         "an unnamed append exists": refuse_append("AlreadyExistsError"),
+        "refused for a load from before it began": refuse_by_earlier_load(25),
+        "refused for a load that nobody repeated": refuse_by_earlier_load(15, "impostor"),
         "a panic": refuse_append("PanicException"),
         "denied for another's clock": deny("client2", until=80),
         "denied after the denials": deny(None, until=65),
@@ -537,6 +552,7 @@ DOCTORED = {
 
 
 HONEST = {
+    "refused for a load that came twice": refuse_by_earlier_load(15),
     "as it is": lambda record: None,
     "an old batch has expired": replay(at=700, next_batch=True),
     "a part without the name has expired": replay_transfer(at=700, unnamed=["a"]),
