@@ -75,7 +75,11 @@ A stage that writes several tables has its place in one, and so has a writer who
 
 That *feeder* is a named writer like any other, so the log's rules, the race with a restore and the refusal of a replace needed no change, and 0.4.0 keeps it in its checkpoints. Its sequence is the time, which is nearly always above the last. If it is not, the log calls it a replay, and the writer reads the table and sends the next number. No caller ever sees that replay.
 
-A stop must not end with a `resume` that leaves the job's real place where it was, or `resume` would promise work that nobody does again. So both `resume` and the job itself look for the first commit that the feeder has lost, and ask whether a restore of the job's own table has undone it too.
+A stop must not end with a `resume` that leaves the job's real place where it was, or `resume` would promise work that nobody does again. So both `resume` and the job itself look for the commits that the feeder has lost, and ask whether restores of the job's own table have undone them all.
+At first they asked only of the first such commit. That was wrong once the work had been done again, since it then has two commits, and the first is undone in both tables for good.
+
+That answer holds only until the job's own table brings the work back. So a restore that would bring back a job's transaction looks at that transaction's other tables, and is refused if one has it undone with no stop left to guard it.
+To have `resume` wait until the job's own table is resumed would not do, since a restore can be undone after that too. To keep the feeder stopped through a `resume` would change the format.
 
 | Job | Landed before | Lands now |
 |---|---|---|
@@ -87,6 +91,7 @@ A stop must not end with a `resume` that leaves the job's real place where it wa
 ## What is left
 
 - A restore of the table that holds a job's place does not mind its other tables. If they are not restored too, the job does that work in them twice.
+- A restore looks at a job's other tables before it is sent, and not as part of its commit. From reading, a `resume` of one of them in that moment is missed.
 - A pin does not keep the places of its version. Once that history has expired, the stopped jobs must be reset or skipped.
 - A restore that an older release made is found only while it is retained, and only by a repeat of a batch.
 - A racing upsert still refuses a restore, as before, even if its writer would be stopped.

@@ -12,5 +12,6 @@ A later check found a transaction that yields, and took 192 s in the same way.
 One deadline from the start would refuse a large statement whose passes alone take a timeout, so the passes do not count. Nor does a statement's new start, of which there are three at most.
 
 **Test.** `test_a_commit_that_yields_ends_by_its_timeout`. Without the fix that commit is saved, after more than twice its timeout.
+At first the test asked only that the commit fail, which a late failure would have met. It now also bounds the slow puts and the time: 3 and 8.7 s with the fix, against 5 and 14.6 s in release 0.4.0.
 
 **Cost.** A write whose tries are each slow now fails where it was saved late. Its last try may be cut short, and then has an unknown outcome if it cannot be withdrawn in three seconds.

@@ -12,7 +12,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_format::conflict::{self, Unfetched};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Change, Checkpoint, Error, FileName, Filter, LogId, Refusal, Result, STRETCH, Version,
+    Basis, Change, Checkpoint, Error, FileName, Filter, LogId, Refusal, Result, STRETCH, Version,
     WriteSet, check_write,
 };
 use ledgerline_log::{Head, Log};
@@ -53,12 +53,35 @@ impl Writer {
         self.catch_up_to(&*self.logs().log(edit.table).refresh().await?, edit).await
     }
 
+    /// Checks an edit against the commits after its basis and up to a version, and against nothing else.
+    pub async fn check_through(&self, edit: &Edit, last: Version) -> Result<()> {
+        let Some(basis) = &edit.basis else { return Ok(()) };
+        let head = self.logs().settled(&self.logs().log(edit.table)).await?;
+        self.check_commits(&head, edit, basis, basis.version + 1..=last).await
+    }
+
     async fn catch_up_to(&self, head: &Head, edit: &mut Edit) -> Result<()> {
-        let Some(basis) = &mut edit.basis else { return Ok(()) };
-        let (log, mine) = (self.logs().log(edit.table), edit.change.as_deref());
+        let Some(basis) = &edit.basis else { return Ok(()) };
         // If the state itself refuses the write, leave that for the committer to say: this head may
         // lack verdicts, and the committer's does not.
-        let Ok(suspects) = check_write(&head.state, mine, Some(basis)) else { return Ok(()) };
+        let Ok(suspects) = check_write(&head.state, edit.change.as_deref(), Some(basis)) else {
+            return Ok(());
+        };
+        self.check_commits(head, edit, basis, suspects).await?;
+        if let Some(basis) = &mut edit.basis {
+            basis.version = basis.version.max(head.state.table.mark.version);
+        }
+        Ok(())
+    }
+
+    async fn check_commits(
+        &self,
+        head: &Head,
+        edit: &Edit,
+        basis: &Basis,
+        suspects: RangeInclusive<Version>,
+    ) -> Result<()> {
+        let log = self.logs().log(edit.table);
         let check = Check {
             writer: self,
             log: &log,
@@ -75,12 +98,10 @@ impl Writer {
             Err(Error::Corrupt { .. })
                 if log.refresh().await?.state.fence.oldest > basis.version =>
             {
-                return Err(explain(&edit.name, Refusal::NotRetained(basis.version)));
+                Err(explain(&edit.name, Refusal::NotRetained(basis.version)))
             }
-            result => result?,
+            result => result,
         }
-        basis.version = basis.version.max(head.state.table.mark.version);
-        Ok(())
     }
 
     /// Fetches the sets that a conflict check compares.

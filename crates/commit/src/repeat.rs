@@ -244,7 +244,17 @@ pub async fn undone_after(
     since: Version,
     writer: Option<&str>,
 ) -> Result<Vec<RangeInclusive<Version>>> {
-    let (mut spans, mut ancestor) = (Vec::new(), Version::MAX);
+    undone_at(log, head, since..=Version::MAX, writer).await
+}
+
+/// The same, as the table stood at the last of these versions.
+pub(crate) async fn undone_at(
+    log: &Arc<Log>,
+    head: &Head,
+    versions: RangeInclusive<Version>,
+    writer: Option<&str>,
+) -> Result<Vec<RangeInclusive<Version>>> {
+    let (mut spans, (since, mut ancestor)) = (Vec::new(), versions.into_inner());
     let floor = since.max(head.state.fence.oldest);
     for restore in Vec::from_iter(head.state.table.restores.iter().rev().copied()) {
         if restore <= floor || restore > ancestor {

@@ -125,7 +125,8 @@ impl Destination {
         let rows: Rows = rows.into();
         let (origins, files) = (rows.origins.clone(), self.stage(rows).await?.files);
         let others = sources.iter().filter(|it| it.table().id != self.table.id);
-        let to = origins.oldest_of(&self.table).into_iter().fold(self.clone(), Self::having_read);
+        let read = Box::pin(origins.last_unrivalled(&self.table)).await?;
+        let to = read.into_iter().fold(self.clone(), Self::having_read);
         to.create_with(files, others.map(Searched::draft).collect()).await
     }
 

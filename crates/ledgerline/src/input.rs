@@ -12,7 +12,7 @@ use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use ledgerline_data::Batches;
 use parking_lot::Mutex;
 
-pub use self::origins::Origins;
+pub use self::origins::{Origins, OwnCommits};
 use crate::alter::is_out_of_date;
 use crate::draft::omissions::Missing;
 use crate::{Result, Scan, invalid};

@@ -91,7 +91,7 @@ pub use dropped::DroppedTable;
 pub use edit::{Edit, Editing};
 pub use history::HistoryEntry;
 pub use index::Fleeting;
-pub use input::{Origins, Rows};
+pub use input::{Origins, OwnCommits, Rows};
 pub use lake::{Lake, Options, address};
 pub use ledgerline_backup::{Backup, BackupOptions, BackupReport};
 pub use ledgerline_bucket::Surroundings;

@@ -132,6 +132,8 @@ impl Table {
         let mut undoing = Undoing::new(now, target, then.as_ref());
         self.token.iter().for_each(|own| undoing.spare(&Job::Writer(own.name.clone())));
         Box::pin(self.require_stages_to_go_back(&head, target, &undoing)).await?;
+        Box::pin(self.lake.writer().check_revived_work(self.id, self.name(), &head, target))
+            .await?;
         Ok(undoing)
     }
 

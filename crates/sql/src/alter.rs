@@ -4,7 +4,7 @@ use arrow::datatypes::{DataType, Field};
 use datafusion::sql::sqlparser::ast::{
     self, AlterColumnOperation, AlterTable, AlterTableOperation, ColumnOption, RenameTableNameKind,
 };
-use ledgerline::{Definition, Error, Lake, Result};
+use ledgerline::{Definition, Error, Lake, OwnCommits, Result};
 use ledgerline_data::evolve;
 use ledgerline_data::uuids::marked;
 
@@ -52,7 +52,7 @@ impl Alter {
         Ok(Self { table: lake_name(&alter.name)?, if_exists: alter.if_exists, what })
     }
 
-    pub async fn run(self, lake: &Lake, engine: &Engine) -> Result<()> {
+    pub async fn run(self, lake: &Lake, own: &OwnCommits, engine: &Engine) -> Result<()> {
         let table = match lake.table(&self.table).await {
             Err(Error::NotFound(_)) if self.if_exists => return Ok(()),
             table => table?,
@@ -73,7 +73,7 @@ impl Alter {
         }
         let edit =
             |next: &mut _| typed.into_iter().try_for_each(|(step, kind)| step.apply(kind, next));
-        table.alter(edit).await.map(drop)
+        table.alter(edit).await.map(|commit| own.note_definition(table.id(), commit.version))
     }
 }
 

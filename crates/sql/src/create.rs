@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::{
     self, CastKind, ColumnDef, ColumnOption, CreateTable, CreateTableOptions, Expr, SqlOption,
     TableConstraint,
 };
-use ledgerline::{Error, Isolation, Lake, Reason, Result, TableOptions};
+use ledgerline::{Error, Isolation, Lake, OwnCommits, Reason, Result, TableOptions};
 use ledgerline_data::Shape;
 use ledgerline_data::extension::json_as_text;
 use ledgerline_data::uuids::marked;
@@ -67,7 +67,14 @@ impl Create {
     }
 
     /// Its query reads the tables that are `wanted`.
-    pub async fn run(mut self, lake: &Lake, wanted: &Wanted, engine: &Engine) -> Result<()> {
+    pub async fn run(
+        mut self,
+        lake: &Lake,
+        wanted: &Wanted,
+        own: &OwnCommits,
+        engine: &Engine,
+    ) -> Result<()> {
+        engine.origins.pass_over(own);
         let target = (self.may_replace && self.query.is_some()).then_some(&*self.name);
         let (sources, old) = wanted.load_beside(target, lake, engine).await?;
         let mut fields = Vec::new();
@@ -80,7 +87,7 @@ impl Create {
             None if self.may_replace => {
                 let (schema, given) = (self.schema(fields), |it: &mut _| self.give(it));
                 let to = lake.reserve_or_replace(&self.name, &schema, given).await?;
-                to.fill(Vec::new()).await.map(drop)
+                to.fill(Vec::new()).await.map(|it| own.note_definition(to.table().id(), it.version))
             }
             None => {
                 lake.create_table(&self.name, &self.schema(fields), &self.options()).await.map(drop)
@@ -102,7 +109,8 @@ impl Create {
                     };
                     let shape = Shape::new(to.definition().clone());
                     let rows = ledgerline::Rows::from(with_distinct_keys(rows.stream(), shape)?);
-                    to.fill_from(sources, rows.read_from(&engine.origins)).await.map(drop)
+                    let commit = to.fill_from(sources, rows.read_from(&engine.origins)).await;
+                    commit.map(|it| own.note_definition(to.table().id(), it.version))
                 };
                 fill.await
             }

@@ -75,6 +75,8 @@ pub async fn apply(
     let reads_target = reads_target || since.is_some();
     if key.is_empty() && since.take().is_some() {
         Box::pin(engine.origins.check_range(&view, None)).await?;
+    } else {
+        Box::pin(engine.origins.check_searches(&view)).await?;
     }
     let table = since.iter().fold(table.clone(), |table, version| table.since(*version));
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use datafusion::common::ScalarValue;
-use ledgerline::{Note, Result, Token, Transaction, TransactionTable};
+use ledgerline::{Note, OwnCommits, Result, Token, Transaction, TransactionTable};
 
 use crate::Frame;
 
@@ -28,6 +28,8 @@ pub struct Inputs {
 pub struct Terms {
     pub token: Option<Token>,
     pub note: Note,
+    /// Shared by the statements of one script.
+    pub own: OwnCommits,
 }
 
 impl Terms {

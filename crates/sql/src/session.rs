@@ -235,11 +235,14 @@ impl Session {
             (_, Scope::Snapshot(_)) => Err(invalid("a snapshot can only be read")),
             (Kind::Grant(granting), _) => Box::pin(granting.run(lake)).await,
             (Kind::Alter(alter), _) => {
-                alter.run(&lake.noting(&terms.note)?, &engine).await.map(|()| Answer::nothing())
+                let lake = &lake.noting(&terms.note)?;
+                alter.run(lake, &terms.own, &engine).await.map(|()| Answer::nothing())
             }
             (Kind::Create(create), _) => {
                 let lake = &lake.noting(&terms.note)?;
-                Box::pin(create.run(lake, wanted, &engine)).await.map(|()| Answer::nothing())
+                Box::pin(create.run(lake, wanted, &terms.own, &engine))
+                    .await
+                    .map(|()| Answer::nothing())
             }
             (Kind::Drop { table, if_exists }, _) => {
                 let dropped = ddl::drop_named(lake, ledgerline::Kind::Table, &table, if_exists);
@@ -337,8 +340,10 @@ async fn write_alone(
     report(("rows", numbers([rows])), &commits, terms)
 }
 
-/// A named writer is also told whether it had saved this batch before.
+/// Tells the script and its caller of some commits. A named writer is also told whether it had saved
+/// this batch before.
 fn report(first: (&str, ArrayRef), commits: &[Commit], terms: &Terms) -> Result<Answer> {
+    commits.iter().for_each(|it| terms.own.note(it.id.table, it.version));
     let versions = ("version", numbers(commits.iter().map(|it| it.version)));
     let replayed = BooleanArray::from_iter(commits.iter().map(|it| it.replayed));
     match terms.token {
@@ -366,7 +371,8 @@ async fn stage(
             .await?;
         wanted.note_start(&sources.searched);
         let table = guard(terms.target(within, &name).await?)?;
-        match write {
+        engine.origins.pass_over(&terms.own);
+        let rows = match write {
             Kind::Insert(rows) => {
                 let is_from_others =
                     wanted.has_sources(Some(&name)) || !sources.sql_views.is_empty();
@@ -387,7 +393,8 @@ async fn stage(
                 edits::apply(*change, view, &sources, &table, run, engine).await
             }
             _ => Err(not_ours()),
-        }
+        }?;
+        table.pass_over(&engine.origins).await.map(|()| rows)
     };
     let rows = match made.await {
         // A repeat may fail on what its first run wrote, as an insert does on its own keys.
@@ -429,7 +436,12 @@ async fn insert(
                 .overwrite(Rows::from(rows).allow_empty(true).read_from(&engine.origins), None)
                 .await?;
         }
-        InsertOp::Replace => table.upsert(Rows::from(rows).read_from(&engine.origins)).await?,
+        InsertOp::Replace => {
+            if engine.origins.minds_more_than_keys(table.table()) {
+                Box::pin(engine.origins.check_searches(&table.view_to_change().await?)).await?;
+            }
+            table.upsert(Rows::from(rows).read_from(&engine.origins)).await?;
+        }
     }
     Ok(count.load(Ordering::Relaxed))
 }

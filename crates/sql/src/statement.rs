@@ -131,6 +131,7 @@ pub(crate) fn parse_query(text: &str) -> Result<Box<ast::Query>> {
 
 fn parse_all(mut parser: Parser<'_>, text: &str, inputs: &Inputs) -> Result<Vec<Statement>> {
     let (mut statements, mut binder) = (Vec::new(), Binder::new(inputs));
+    let own = ledgerline::OwnCommits::default();
     loop {
         while parser.consume_token(&Token::SemiColon) {}
         if parser.peek_token() == Token::EOF {
@@ -138,7 +139,7 @@ fn parse_all(mut parser: Parser<'_>, text: &str, inputs: &Inputs) -> Result<Vec<
         }
         if let Some(kind) = crate::grants::parse(&mut parser)? {
             expect_end(&mut parser)?;
-            let terms = Terms { token: inputs.token.clone(), note: Note::default() };
+            let terms = Terms { token: inputs.token.clone(), ..Terms::default() };
             statements.push(Statement { kind, wanted: Wanted::default(), terms, source: None });
             continue;
         }
@@ -146,7 +147,7 @@ fn parse_all(mut parser: Parser<'_>, text: &str, inputs: &Inputs) -> Result<Vec<
         let mut statement = parser.parse_statement().map_err(invalid)?;
         let statement_text = outline((first..parser.index()).map(|at| &parser.token_at(at).token));
         let note = Note { statement: statement_text, labels: inputs.labels.clone() }.after(None)?;
-        let terms = Terms { token: inputs.token.clone(), note };
+        let terms = Terms { token: inputs.token.clone(), note, own: own.clone() };
         if tidy_with(&mut statement, |it| binder.bind(it))? > MOST_CONNECTIVES {
             let problem = format!("it has more than {MOST_CONNECTIVES} ANDs and ORs");
             return Err(invalid(format!("{problem}: use IN, or join to the values")));

@@ -83,6 +83,56 @@ def test_it_does_the_work_again_once_both_are_restored(lake, job, target, resume
     assert lake.table("audit").stopped_jobs() == []
 
 
+def restore_both(lake, resumed):
+    """To just after the row 1."""
+    lake.table("audit").restore(1)
+    lake.table("home").restore(2)
+    for name in resumed:
+        lake.table(name).resume_jobs()
+
+
+def test_a_feeder_that_has_done_its_work_again_is_stopped_by_a_second_restore(lake, job):
+    restore_both(lake, ["home", "audit"])
+    job.save(2)
+    lake.table("audit").restore(1)
+    for refused in (lambda: job.save(3), lake.table("audit").resume_jobs):
+        with pytest.raises(ll.InvalidInputError, match='restore of "audit" has undone'):
+            refused()
+    assert held(lake) == [[0, 1, 2], [1]]
+    lake.table("home").restore(2)
+    lake.table("home").resume_jobs()
+    job.save(2)
+    assert held(lake) == [[0, 1, 2], [1, 2]]
+
+
+@pytest.mark.parametrize("resumed", [["audit"], ["audit", "home"]])
+@pytest.mark.parametrize("remedy", ["undo", "reset"])
+def test_a_resumed_feeder_skips_nothing_once_the_restore_of_its_home_is_undone(
+    lake, job, resumed, remedy
+):
+    home, audit = lake.table("home"), lake.table("audit")
+    restore_both(lake, resumed)
+    with pytest.raises(ll.InvalidInputError, match=r'"audit" has undone\. Undo that restore first'):
+        home.restore(3)
+    assert held(lake) == [[0, 1], [1]]
+    audit.restore(2) if remedy == "undo" else audit.reset_writer("job")
+    home.restore(3)
+    home.resume_jobs()
+    audit.resume_jobs()
+    job.save(3)
+    assert held(lake) == [[0, 1, 2, 3], [1, 2, 3] if remedy == "undo" else [1, 3]]
+
+
+def test_the_restore_of_its_home_can_be_undone_while_the_feeder_is_stopped(lake, job):
+    restore_both(lake, [])
+    lake.table("home").restore(3)
+    with pytest.raises(ll.InvalidInputError, match='restore of "audit" has undone'):
+        job.save(3)
+    lake.table("audit").restore(2)
+    job.save(3)
+    assert held(lake) == [[0, 1, 2, 3], [1, 2, 3]]
+
+
 def test_its_own_table_must_go_back_as_far(lake, job):
     lake.table("audit").restore(0)
     lake.table("home").restore(2)

@@ -145,3 +145,35 @@ def test_a_write_from_a_query_of_a_serializable_table_has_no_write_skew(
     with pytest.raises(ll.ConflictError) if changed == 2 else contextlib.nullcontext():
         t.upsert(read) if write == "upsert" else t.overwrite(read, "id = 1")
     assert values(t, "kg") == ([10, 11, 30] if changed == 2 else [21, 20, 11])
+
+
+@pytest.mark.parametrize("changed", [2, 3])
+@pytest.mark.parametrize("script", ["{}", "BEGIN; {}; COMMIT"])
+@pytest.mark.parametrize(
+    "write",
+    [
+        "UPDATE t SET kg = (SELECT kg + 1 FROM r) WHERE id = 1",
+        "INSERT OR REPLACE INTO t SELECT 1, kg + 1 FROM r",
+    ],
+)
+def test_a_statement_from_a_scan_of_its_serializable_table_has_no_write_skew(
+    lake, write, script, changed
+):
+    t = pairs(lake)
+    t.append({"id": [3], "kg": [30]})
+    t.configure(isolation="serializable")
+    read = t.scan(where="id = 2")
+    lake.sql(f"UPDATE t SET kg = (SELECT kg + 1 FROM t WHERE id = 1) WHERE id = {changed}")
+    with pytest.raises(ll.ConflictError) if changed == 2 else contextlib.nullcontext():
+        lake.sql(script.format(write), tables={"r": read})
+    assert values(t, "kg") == ([10, 11, 30] if changed == 2 else [21, 20, 11])
+
+
+def test_a_transaction_depends_on_a_scan_of_the_version_that_it_reads(lake):
+    t = pairs(lake)
+    t.configure(isolation="serializable")
+    transaction, read = lake.transaction(), t.scan(where="id = 2")
+    transaction.sql("UPDATE t SET kg = (SELECT kg + 1 FROM r) WHERE id = 1", tables={"r": read})
+    lake.sql("UPDATE t SET kg = (SELECT kg + 1 FROM t WHERE id = 1) WHERE id = 2")
+    with pytest.raises(ll.ConflictError):
+        transaction.commit()

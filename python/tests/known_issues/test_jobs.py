@@ -26,28 +26,6 @@ def restore(lake, *names):
         lake.table(name).restore(1)
 
 
-@known("it goes on, and `audit` has only the rows 1 and 3")
-def test_a_feeder_that_has_done_its_work_again_is_stopped_by_a_second_restore(lake, job):
-    restore(lake, "home", "audit")
-    for name in ("home", "audit"):
-        lake.table(name).resume_jobs()
-    job.save(2)
-    restore(lake, "audit")
-    with or_refused():
-        job.save(3)
-    assert held(lake) == [[1, 2], [1]]
-
-
-@known("it goes on, and `audit` has only the rows 1 and 3")
-def test_a_resumed_feeder_skips_nothing_once_the_restore_of_its_home_is_undone(lake, job):
-    restore(lake, "home", "audit")
-    lake.table("audit").resume_jobs()
-    with or_refused():
-        lake.table("home").restore(2)
-        job.save(3)
-    assert held(lake)[1] == [1]
-
-
 @known("`audit` has the row 2 twice")
 def test_a_restore_of_a_jobs_home_alone_has_no_other_table_written_twice(lake, job):
     with or_refused():

@@ -29,9 +29,14 @@ def test_a_commit_that_yields_ends_by_its_timeout(uri, proxy):
     transaction = lake.transaction(on_conflict="yield")
     transaction.table("t").update({"kg": "kg + 1"}, "id <= 2")
     is_slow.set()
+    began = time.monotonic()
     with pytest.raises((ll.UnavailableError, ll.CommitUnknownError)) as failure:
         transaction.commit()
     is_slow.clear()
+    # Two slow puts use up the timeout, and a third may begin while it withdraws. That takes 8 s.
+    # With a timeout for each try it makes five, and waits for four.
+    assert len(slowed) <= 3
+    assert time.monotonic() - began < 4 * 3.5
     if isinstance(failure.value, ll.CommitUnknownError):
         assert ll.open(uri).resolve(failure.value.commit_id) is None
     assert table.version() == 1 + len(taken)

@@ -113,6 +113,7 @@ impl Write {
         try_join_all(self.drafts.iter_mut().map(Draft::prepare)).await?;
         for draft in &mut self.drafts {
             draft.claim_appended().await?;
+            Box::pin(draft.move_since_past_own()).await?;
         }
         self.is_prepared = true;
         match self.redone.first() {

@@ -1,5 +1,6 @@
 //! What must not have changed if a draft is to be saved. `spec/conflicts.md` has the rules for users.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_data::Keys;
@@ -21,6 +22,8 @@ pub(super) struct Conditions {
     pub keys: Vec<Arc<Keys>>,
     /// The oldest version since which its keys must not have changed.
     pub since: Option<Version>,
+    /// The commits after that which its own script has made, and which may have changed them.
+    pub own: BTreeSet<Version>,
     /// Cover the keys to which its one statement gives a first row. They join `keys` unless it is redone.
     pub inserted: Vec<Arc<Keys>>,
     /// No other write has changed a row within these ranges, which it replaces.
@@ -49,6 +52,7 @@ impl Default for Conditions {
             claims_taken: true,
             keys: Vec::new(),
             since: None,
+            own: BTreeSet::new(),
             inserted: Vec::new(),
             replaces: Vec::new(),
             reads: Reads::default(),

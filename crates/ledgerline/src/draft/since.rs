@@ -4,6 +4,7 @@
 //! the bounds. If those leave room for one of the keys, it refuses with [`Reason::NewRows`]. The draft
 //! then looks among the new rows itself: once before it takes a place in the log, and once after.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -53,10 +54,7 @@ pub async fn catch_up_with_reads(
 ) -> Result<()> {
     let Error::Conflict { version, .. } = refusal else { return Ok(()) };
     for draft in drafts.into_iter().filter(|it| it.has_read_since(*version)) {
-        let mut edit = draft.edit()?;
-        edit.basis.iter_mut().for_each(|basis| basis.read = None);
-        pass_over_new_rows(&mut edit);
-        writer.validate_reads(vec![edit]).await?;
+        writer.validate_reads(vec![draft.edit_of_keys()?]).await?;
         draft.look_at_new_rows(&AtomicU64::new(draft.conditions.since.unwrap_or_default())).await?;
         draft.conditions.since = draft.base.as_ref().map(|base| base.mark.version);
     }
@@ -70,6 +68,34 @@ fn pass_over_new_rows(edit: &mut Edit) {
 }
 
 impl Draft {
+    /// Has its `since` make no rivals of these commits, which came before it began.
+    pub fn pass_over(&mut self, own: BTreeSet<Version>) {
+        self.conditions.own.extend(own);
+    }
+
+    /// A committer would refuse it for those, so it checks its keys against the others' commits
+    /// between them itself, and moves `since` past them.
+    pub(super) async fn move_since_past_own(&mut self) -> Result<()> {
+        for own in self.conditions.own.clone() {
+            let Some(since) = self.conditions.since.filter(|since| *since < own) else { continue };
+            if since + 1 < own {
+                let writer = self.table.lake.writer();
+                writer.check_through(&self.edit_of_keys()?, own - 1).await?;
+                self.look_through(Target::Version(own - 1), &AtomicU64::new(since)).await?;
+            }
+            self.conditions.since = Some(own);
+        }
+        Ok(())
+    }
+
+    /// Its edit, for a check of its keys against all but new rows.
+    fn edit_of_keys(&self) -> Result<Edit> {
+        let mut edit = self.edit()?;
+        edit.basis.iter_mut().for_each(|basis| basis.read = None);
+        pass_over_new_rows(&mut edit);
+        Ok(edit)
+    }
+
     /// Whether it has read this version, and its `since` is older.
     pub(super) fn has_read_since(&self, version: Version) -> bool {
         let read = self.base.as_ref().map(|base| base.mark.version);
@@ -98,9 +124,13 @@ impl Draft {
 
     /// Fails if a commit so far has added a row with one of its keys, or notes that none has.
     async fn look_at_new_rows(&self, looked: &AtomicU64) -> Result<()> {
+        self.look_through(Target::Latest, looked).await
+    }
+
+    async fn look_through(&self, last: Target, looked: &AtomicU64) -> Result<()> {
         let Some(Guard { keys: near, .. }) = self.guard() else { return Ok(()) };
         let (table, from) = (&self.table, looked.load(SeqCst));
-        let view = table.lake.logs().view(table.id, Target::Latest).await?;
+        let view = table.lake.logs().view(table.id, last).await?;
         let view = TableView::new(table.clone(), view);
         if let Some(row) = self.new_row_with_key(&view, from, &near).await? {
             let (table, version) = (table.name().to_owned(), commit_of(&view, from, row).await?);

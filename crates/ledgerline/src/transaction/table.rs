@@ -14,8 +14,8 @@ use crate::alter::is_out_of_date;
 use crate::draft::{Draft, SharedCut, Terms};
 use crate::stage::Stager;
 use crate::{
-    Edit, Editing, Expression, Note, Offsets, Result, Rows, Scan, Staged, Table, TableView, Token,
-    Version,
+    Edit, Editing, Expression, Note, Offsets, Origins, Result, Rows, Scan, Staged, Table,
+    TableView, Token, Version,
 };
 
 /// A table within a transaction. Its writes mean what [`Table`]'s do. One that fails has no effect.
@@ -236,6 +236,15 @@ impl TransactionTable {
     /// that changed none. It may have followed a change of the tables that those rows come from.
     pub async fn mind_conditions(&self) -> Result<()> {
         self.draft().await.map(|mut draft| draft.mind_conditions())
+    }
+
+    /// Has its writes of rows with these origins refused by no commit that those [pass over](Origins::pass_over).
+    pub async fn pass_over(&self, origins: &Origins) -> Result<()> {
+        let own = origins.passed_over(&self.table);
+        if !own.is_empty() {
+            self.draft().await?.pass_over(own);
+        }
+        Ok(())
     }
 
     /// Takes away rows by their ids and writes others, all or none. Counts the rows affected.
