@@ -102,7 +102,9 @@ def test_a_feeder_that_has_done_its_work_again_is_stopped_by_a_second_restore(la
     lake.table("home").restore(2)
     lake.table("home").resume_jobs()
     job.save(2)
-    assert held(lake) == [[0, 1, 2], [1, 2]]
+    # The stage's source has the row 3 by now.
+    redone = [2] if isinstance(job, Writer) else [2, 3]
+    assert held(lake) == [[0, 1, *redone], [1, *redone]]
 
 
 @pytest.mark.parametrize("resumed", [["audit"], ["audit", "home"]])

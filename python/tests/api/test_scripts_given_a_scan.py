@@ -27,7 +27,7 @@ SECONDS = {
 }
 
 
-@pytest.mark.parametrize("isolation", ["snapshot", "serializable"])
+@pytest.mark.parametrize("isolation", ["write-serializable", "serializable"])
 @pytest.mark.parametrize(
     ("key", "first", "second"),
     [
