@@ -43,6 +43,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [many-tables.md](many-tables.md): every request of a lake of many tables, its floor, and what limits the fleet.
 - [fleet.md](fleet.md): what gives way on up to 60 machines, how relays scale out, and the loss of a zone.
 - [where-the-time-goes.md](where-the-time-goes.md): `fleet` at full size, by phase and by machine, with [the full tables](runs/fleet-times.md).
+- [floating-parts.md](floating-parts.md): the lake log gives parts their places, so that a write waits for no other table.
 - [first-commits.md](first-commits.md): three calls for five, a bound on looks for lost segments, and a budget that outlasted a stall.
 - [readers-at-full-size.md](readers-at-full-size.md): the least gets that a fresh read needs, and how pins, names, beacons and manifests were kept from filling one prefix or a relay's link.
 - [bytes-for-time.md](bytes-for-time.md): how many copies of the rows a relay puts, and why one cannot have the same tail.

@@ -90,3 +90,18 @@ A model that wrote none of these changes read them. It ran those that are marked
 
 The black-box check `meddling` failed once on a refusal that the catalog's rule gives. The meddler had delivered an engine's load twice, with a commit between the two. The catalog judges a write by its client's oldest load, and cannot know which answer was used.
 The checker `sound` now allows that refusal only in a run that repeats calls, and only if the version that it names was still the latest acknowledged when the attempt began, and is older than the one that the engine saw. Two doctored records show that it still catches the others.
+
+## The work on speed
+
+A second reading, by a model that wrote none of the changes, found no promise that gives less than in 0.4.0. It found these checks looser, and they are not mended.
+
+| Check | How |
+|---|---|
+| `check-openings`, and the [outside check's](../runs/outside-check.patch) count of parts | Open and floating parts go into one count, so a run can pass with no open part. Those still ship, for the transactions of 0.4.0 |
+| The outside check's stopped jobs | It takes any refusal that names a restore, for any table and for the rest of the run. No stopped writer is resumed |
+| The simulation's reservations | In a table with a floating part, the product's own state says when one ends |
+| The load that came twice | It does not check that this very load was repeated |
+| A slow relay on real processes | It has no limit on waits. The simulated test keeps those |
+| A yielding commit's timeout | It may take 14 s, where it had 10. A count of its puts now tells the old bug apart |
+
+Two tests changed after that reading. The test of UUIDs writes each frame back from a new scan, since a stale DuckDB relation is now refused. The files of the lagging imports both lie in subfolders, since `adopt` now refuses the other layout.

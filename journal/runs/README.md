@@ -15,3 +15,4 @@ Each record names the builds that it measured. [Performance](../../docs/performa
 - [reads.md](reads.md): TPC-H beside DataFusion, and loads through the catalog, before 0.1.0.
 - [checks.md](checks.md): runs of the model, the simulation and the black-box check, and what they found.
 - [unexplained.md](unexplained.md): attempts to repeat what earlier runs left unexplained.
+- [outside-check.patch](outside-check.patch): carries the outside check of promises over to floating parts and stopped jobs.

@@ -92,12 +92,12 @@ def test_uuids_pass_through_frames_and_back(lake):
     table.append(given := [{"id": ONE, "kg": 1}, {"id": None, "kg": 2}, {"id": TWO, "kg": 3}])
     scan = table.scan()
     for frame in (
-        scan.to_pandas(),
-        scan.to_polars(),
-        scan.to_lazy_polars().collect(),
-        scan.to_duckdb(),
+        ll.Scan.to_pandas,
+        ll.Scan.to_polars,
+        lambda fresh: fresh.to_lazy_polars().collect(),
+        ll.Scan.to_duckdb,
     ):
-        table.overwrite(frame)
+        table.overwrite(frame(table.scan()))
         assert found(table.scan()) == given
     for where, kgs in (
         (f"id = '{TWO}'", [3]),

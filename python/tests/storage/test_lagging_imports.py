@@ -11,7 +11,7 @@ from gateway import gateway, s3_error
 from pyarrow.fs import S3FileSystem
 
 OLD = "s3://corvid/old"
-FILES = [f"{OLD}/a.parquet", f"{OLD}/deeper/b.parquet"]
+FILES = [f"{OLD}/deep/a.parquet", f"{OLD}/deeper/b.parquet"]
 
 
 @pytest.fixture
