@@ -227,3 +227,84 @@ Its ordinary load is 2,000 commits a second, and its one thread saves 1,867, 1,8
 **The question.** `fleet` has not been run since a hot table's queue was indexed and bounded, and long reports were sent in sections.
 At full size, on machines that were measured first and whose host does not starve them, what gives way first, and do appends still wait for other tables' transactions?
 After each big change: what is the highest share that holds for five minutes, with and without sick machines, and what does the loss of a third of the machines cost? One machine of 32 cores offers only a tenth of that load.
+
+**The full size still collapses. The highest share that held for five minutes is 30%,** where it was none, and that run then lost a third of its machines. At 40% the load held for 175 s.
+
+Three sets of virtual machines were used, each with 12 relays and about 30 clients of eight cores, and 43 to 54 store nodes of four or six. The last set had older processors. Each machine was first kept busy for 8 s, and those from which the host took over about 15 to 20% were left out.
+That helped little. A relay that had lost nothing lost 63% five minutes later, and most runs had some machine that lost 35 to 60%. So every long run had sick machines in it. The history had 50,000 commits, and all handles had one credential.
+Each column is one run, and [the full tables](runs/fleet-times.md) have most of them. Builds on different sets are no pair.
+
+### Before
+
+| `f7de62fe`, on the first set | 100%, 30 s | 40%, with a starved relay | 40%, 25 s |
+|---|---|---|---|
+| Commits that never ended | 75% | 57% | None |
+| Half of the machines, 90% and the last had finished after | Never | Never | 25.88, 25.93, 25.98 s, where the limit is 25.2 |
+| Attempts at transactions that failed | 52% | 57% | None |
+| Commit phase, hottest table: p50 / p99 in ms. [The limit](#the-first-table) is 37 / 85 | 4,576 / 20,073 | 2,253 / 6,203 | 236 / 693 |
+| The same for other warm appends: 41 / 114 | 2,818 / 21,328 | 2,976 / 8,441 | 217 / 856 |
+| The same for transactions: 79 / 147 | 15,240 / 36,508 | 10,757 / 31,472 | 541 / 1,546 |
+| Clients: % computing, sending, taken, idle | 21, 22, 8, 49 | 7, 8, 6, 79 | 11, 12, 5, 72 |
+| Relays | 23, 29, 6, 42 | 11, 18, 11, 59 | 15, 23, 5, 56 |
+| Store, which waited under 2% for its disks | 12, 39, 6, 43 | 7, 22, 6, 64 | 10, 35, 5, 49 |
+| Requests to the store a second | 131,000 | 44,000 | 55,000 |
+
+The time was waiting. One starved relay made every table's appends take seconds, so [parts now float](floating-parts.md), and [such a relay stands aside](slow-relays.md).
+At full size, relays also [closed each new connection to admit the next](bugs/full-relay-closed-its-new-callers.md), and callers asked for beacons 35,000 times a second.
+
+### In between
+
+`19af0ad0` had the work on first calls, reads, the store and slow relays, but no floating parts. On the second set, which was the sickest, it left 72% of the commits unfinished at full size, and over three quarters of its attempts at transactions failed.
+With no transactions it saved about 8,500 a second for 8 s, and then fell behind, with 78,000 packets a second on the mean relay and 1.6% of them sent again.
+At 50% and with fewer copies, four relays stood aside within 35 s, the lake log was on five relays in turn, and 46% of the commits never ended. Moves have been made rarer since, in `077dd29f`, which **no run of `fleet` had.**
+
+### After
+
+| On the third set | `fa67e32f`, 30%, 25 s | `074dd4df`, 30%, 335 s | 40%, 300 s | 60%, 25 s | 100%, 25 s |
+|---|---|---|---|---|---|
+| Commits that never ended | None | None | 8% | 28% | 59% |
+| Half of the machines, 90% and the last had finished after | 25.6, 25.7, 25.8 s | 335.8, 336.0, 336.0 s, where the limit is 335.2 | Never | Never | Never |
+| Attempts at transactions that failed | None | 1% | 15% | 37% | 15% |
+| A transaction's wait for those ahead, p99 in ms | 1,250, and 692 more | None | None | None | None |
+| Commit phase, hottest table: p50 / p99 | 233 / 809 | 303 / 1,372 | 467 / 13,584 | 2,872 / 8,680 | 5,026 / 21,840 |
+| The same for other warm appends | 238 / 1,084 | 188 / 1,126 | 363 / 3,167 | 879 / 5,959 | 1,168 / 7,649 |
+| The same for first appends | 180 / 950 | 120 / 819 | 191 / 3,522 | 463 / 6,541 | 1,089 / 12,216 |
+| The same for transactions | 810 / 2,289 | 406 / 1,866 | 733 / 18,779 | 4,502 / 14,735 | 6,162 / 20,585 |
+| A first read's opening | 134 / 613 | 110 / 976 | 187 / 3,840 | 487 / 6,594 | 1,577 / 9,907 |
+| Clients: % computing, sending, taken, idle | 8, 10, 6, 76 | 10, 9, 7, 74 | 14, 12, 5, 69 | 12, 15, 3, 70 | 20, 23, 8, 50 |
+| Relays | 13, 23, 12, 52 | 15, 22, 4, 59 | 21, 23, 6, 49 | 20, 25, 11, 44 | 23, 29, 14, 35 |
+| Store, which waited under 2% for its disks | 9, 35, 5, 49 | 9, 33, 6, 52 | 9, 36, 5, 48 | 8, 33, 7, 51 | 9, 37, 8, 46 |
+| What the host took from the least idle store node | 38% | 50% | 49% | 55% | 7% |
+| Packets a second on the mean relay | 38,000 | 33,000 | 41,000 | 50,000 | 64,000 |
+| Relays that stood aside | | 3 | 13 | 4 | 1 |
+| Checked | No | Yes | No | No | No |
+
+The second column includes the loss of a zone. Until 280 s, the median commit of each 28 s took 178 to 272 ms, and the p99 was 730 to 1,631.
+**The first two columns are no true pair,** since one is thirteen times as long. A run of 25 s that was meant as the pair gave no tables, for a reason that was not found. The release was not run for five minutes, so nothing shows that it would not have held 30% on these machines.
+
+**Why the last were last.** At 30%, transactions are 10% of the commits and 29% of the slowest 1%, and the hottest table has 30% and 48%. No machine of clients has over 5.7% of them, where an even part is 3.2. The slowest spent 18 to 46% of their time behind their own writer's last call.
+A transaction's parts took 233 ms at the median, its verdict 55 and its versions 16. So it now waits for its own slowest table, and for nobody else's.
+
+### The loss of a zone at 30%
+
+At 305 s every process on every third machine was killed: four relays, 17 store nodes, and a third of the clients with their load. No machine was cut off or lost power.
+The p99 of all commits was 3.6 s in the 28 s that ended just after the loss, and 4.3 s in the next 27, so **the limit of 3 s is missed.** Every surviving writer's commit ended, and 14 reads of 1.17 million did not.
+
+**Nothing was lost.** A new process found all 977,079 acknowledged commits at their versions, with their 1.88 billion rows, and all 1,173,133 reads were right. That took 440 s.
+Over the whole run appends took 214 / 1,523 ms and transactions 534 / 2,846. The longest append took 8.6 s and the longest transaction 9.5. The hottest table's longest gap was 1.75 s, and some commits took over a second until the end.
+Subscribers waited 1.3 s at the median, and 0.2% of their deliveries never came. The bill was $13.91 a million. The store's own put took 60 / 237 ms, where its profile is 40 / 160.
+
+### What stands in the way now
+
+| | The measurement |
+|---|---|
+| A relay's packets | A machine's tunnel carried 100,000 to 110,000 a second at most. The mean relay has 33,000 at 30% and the busiest 42,000, so the whole would need 110,000 and 140,000. At 60%, a relay's get took 75 ms while a client's took 35 |
+| Looks at logs | At 30%, relays made about 13,000 gets a second for 3,000 commits and 3,600 reads, counting only the relays that were not killed. A fresh read of a quiet table needs [1, 4 or 9](readers-at-full-size.md), since any writer may go to the bucket. Fewer would need a relay to hold its quiet logs too |
+| Sick machines, and the moves that they cause | At 40% the load was held for 175 s, and never again for long. Relays stood aside 13 times in that run. Whether the moves caused the fall or followed it was not found |
+| The hottest table | Its appends take 303 ms at the median at 30%, where a put takes 65. Each waits for its pack, the segment under way, its own, and now the lake log. [Several segments in flight](segments-in-flight.md) would take out one of those |
+| New handles | At full size they asked for `lake/relays` 4,200 times a second, and 38% of those were throttled. [A remedy](first-commits.md) was taken back |
+| One relay thread | It saves about 2,000 commits a second, and half of its time goes to [four requests to the store for each](first-commits.md). `ceiling` is at that edge, and [waited longer than in 0.4.0](runs/after-the-work-on-speed.md) |
+| One machine's processors | `tenfold-lake` takes 6.8 to 7.2 ms for a commit, where it took 7.4 to 8.1 and the aim is 5. The store's largest part is [wake-ups](store-requests.md), and the other profiles are flat |
+
+**Wrong guesses.** I took the relays' gets for wide looks past the end of logs with no bookmark. A trace of one relay showed none of those. A cold table took about nine gets, and many others were copies and repeated looks at one position.
+I also expected machines that had been measured to stay sound for a run.

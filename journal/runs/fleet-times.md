@@ -1440,3 +1440,1436 @@ The requests to the store, copies included: 54442 for each second of load.
 | writers | get tables/hint | 40 | 60 | 6.3 | 9.2 |
 | writers | get tables/log | 505 | 57 | 5.5 | 0 |
 | writers | put tables/data | 9.4 | 330 | 90 | 0 |
+
+## `f7de62fe`: `fleet duration_s=30 history.commits=50000 drain_s=10 commit.relays=12 commit.relay_machines=12 store.machines=48`; machines: 92
+
+The course of the run. Rates are for a second, and waits in ms.
+
+| From, s | Commits due | Saved | p50 | p99 | Reads due | Answered | p50 | p99 |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 10018 | 5021 | 1103 | never | 12029 | 7705 | 554 | never |
+| 3 | 9996 | 3586 | 14210 | never | 11972 | 5439 | 4127 | never |
+| 6 | 10005 | 1651 | never | never | 12021 | 5302 | 6868 | never |
+| 9 | 10015 | 2152 | never | never | 11965 | 4889 | 9200 | never |
+| 12 | 9341 | 1705 | never | never | 11919 | 6455 | 10633 | never |
+| 15 | 10631 | 1480 | never | never | 11874 | 5342 | 11875 | never |
+| 18 | 9953 | 1282 | never | never | 11919 | 6263 | 12603 | never |
+| 21 | 10000 | 1136 | never | never | 11829 | 7217 | 13068 | never |
+| 24 | 10008 | 965 | never | never | 11797 | 7078 | 12954 | never |
+| 27 | 10013 | 589 | never | never | 11821 | 8050 | never | never |
+| 30 | 0 | 963 |  |  | 0 | 7050 |  |  |
+| 33 | 0 | 1183 |  |  | 0 | 6278 |  |  |
+| 36 | 0 | 2669 |  |  | 0 | 5228 |  |  |
+| 39 | 0 | 409 |  |  | 0 | 724 |  |  |
+
+When machines had saved all the commits of a phase, in seconds.
+
+| Phase | The last was due | Half | 90% | The last | Which machine |
+|---|---|---|---|---|---|
+| The start | 5 | never | never | never | 12 |
+| The rest | 30 | never | never | never | 20 |
+
+The phases of the calls that ended, in ms.
+
+| Call and phase | p50 | p90 | p99 | % of all | % of the slowest 1% |
+|---|---|---|---|---|---|
+| **First commit to a table:** 186955, and 124932 never ended | never | never | never | | |
+| behind its caller's last | 66 | 20688 | 31532 | 57 | 60 |
+| open | 298 | 5768 | 17511 | 19 | 17 |
+| commit or plan | 1187 | 6042 | 18229 | 24 | 24 |
+| **First read:** 259623, and 70725 never ended | 8025 | never | never | | |
+| behind its caller's last | 2029 | 11282 | 18921 | 65 | 66 |
+| open | 582 | 5332 | 11510 | 29 | 26 |
+| commit or plan | 7.4 | 667 | 5482 | 5.5 | 8.4 |
+| **Transaction:** 30327, and 26908 never ended | never | never | never | | |
+| behind its caller's last | 0 | 2800 | 9196 | 3.8 | 1.6 |
+| open | 876 | 3660 | 10682 | 8.2 | 3.5 |
+| commit or plan | 15240 | 34719 | 36508 | 88 | 95 |
+| **Warm commit, hottest table:** 48601, and 43027 never ended | never | never | never | | |
+| behind its caller's last | 7668 | 18619 | 29122 | 60 | 69 |
+| commit or plan | 4576 | 10434 | 20073 | 40 | 31 |
+| **Warm commit, other tables:** 34051, and 30694 never ended | never | never | never | | |
+| behind its caller's last | 6365 | 24744 | 32101 | 71 | 89 |
+| commit or plan | 2818 | 7334 | 21328 | 29 | 11 |
+| **Warm read:** 97818, and 37655 never ended | 13353 | never | never | | |
+| behind its caller's last | 4118 | 12259 | 19315 | 64 | 71 |
+| open | 1566 | 6466 | 10812 | 31 | 22 |
+| commit or plan | 19 | 733 | 5905 | 4.6 | 7.2 |
+
+Which commits were the slowest.
+
+| Commits | % of all | % of the slowest 1% |
+|---|---|---|
+| First commit to a table | 62 | 55 |
+| Transaction | 10 | 12 |
+| Warm commit, hottest table | 16 | 19 |
+| Warm commit, other tables | 11 | 14 |
+| To the hottest table | 30 | 32 |
+| Due in the start | 16 | 2.0 |
+| Due in second 25 | 4.0 | 5.3 |
+| Due in second 15 | 4.0 | 5.2 |
+| Due in second 29 | 3.4 | 4.5 |
+| From machine 31 | 3.1 | 3.3 |
+| From machine 34 | 3.1 | 3.2 |
+| From machine 13 | 3.1 | 3.1 |
+
+The processes until 40 s, in cores.
+
+| Role | Processes | Computing | In the kernel | Waiting for a core | The busiest process | MB/s to disk | µs for a commit |
+|---|---|---|---|---|---|---|---|
+| analysts | 128 | 36 | 13 | 8.6 | 0.5 | 2.5 | 26433 |
+| observer | 1 | 0 | 0 | 0 | 0 | 0 | 7.2 |
+| relays | 12 | 22 | 7.7 | 14 | 3.1 | 0 | 15941 |
+| store | 48 | 22 | 16 | 44 | 1.0 | 415 | 20829 |
+| subscribers | 128 | 1.5 | 0.8 | 1.8 | 0.2 | 0.2 | 1213 |
+| upkeep | 8 | 1.3 | 0.6 | 2.2 | 0.3 | 0 | 1010 |
+| writers | 128 | 15 | 5.8 | 7.6 | 0.2 | 0.4 | 11168 |
+
+The machines until 40 s: each kind, with its least idle and those that took in and sent the most. The first six columns are % of the cores.
+
+| Machines of | Computing | In the kernel | Other programs | Taken by the host | Idle, for the disk | Idle | MB/s in | Out | Packets a ms | % sent again | MB/s to disk | % disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| **relays:** the mean of 12 | 23 | 8.1 | 21 | 5.6 | 0 | 42 | 25 | 61 | 72 | 0.8 | 0.1 | 0.2 |
+| machine 2 | 22 | 8.2 | 17 | 22 | 0 | 31 | 18 | 37 | 57 | 1.4 | 0.1 | 0.2 |
+| machine 0 | 29 | 8.8 | 25 | 2.1 | 0 | 34 | 43 | 45 | 102 | 2.3 | 0.1 | 0.2 |
+| machine 7 | 24 | 8.2 | 23 | 3.6 | 0 | 42 | 26 | 78 | 78 | 0.3 | 0.1 | 0.2 |
+| **store:** the mean of 48 | 12 | 8.5 | 30 | 5.6 | 1.0 | 43 | 18 | 22 | 38 | 0 | 9.8 | 9.4 |
+| machine 57 | 9.8 | 8.6 | 19 | 36 | 1.4 | 26 | 16 | 18 | 32 | 0.1 | 9.5 | 18 |
+| machine 65 | 11 | 8.4 | 27 | 4.3 | 0.8 | 49 | 23 | 25 | 40 | 0 | 9.4 | 7.1 |
+| machine 76 | 12 | 8.7 | 32 | 4.0 | 1.0 | 43 | 21 | 42 | 39 | 0 | 11 | 9.4 |
+| **writers:** the mean of 32 | 21 | 7.8 | 14 | 8.1 | 0 | 49 | 26 | 26 | 31 | 1.3 | 0.1 | 0.3 |
+| machine 31 | 29 | 13 | 5.2 | 36 | 0 | 17 | 36 | 36 | 37 | 4.1 | 0.1 | 0.3 |
+| machine 30 | 24 | 9.5 | 15 | 8.2 | 0 | 44 | 43 | 43 | 34 | 1.1 | 0.1 | 0.2 |
+
+The requests to the store, copies included: 130709 for each second of load.
+
+| Role | Request | A second | Mean ms | MB/s | Failed a second |
+|---|---|---|---|---|---|
+| analysts | get lake/checkpoints | 14 | 492 | 21 | 3.1 |
+| analysts | get lake/end | 346 | 51 | 0 | 13 |
+| analysts | get lake/ends | 577 | 45 | 0 | 0.3 |
+| analysts | get lake/floor | 456 | 46 | 0.3 | 1.0 |
+| analysts | get lake/labels | 5543 | 40 | 1.9 | 24 |
+| analysts | get lake/log | 13877 | 70 | 22 | 106 |
+| analysts | get lake/permits | 24689 | 42 | 0.2 | 12957 |
+| analysts | get lake/relays | 2204 | 43 | 1.6 | 608 |
+| analysts | get lake/rosters | 5782 | 49 | 5.8 | 1.4 |
+| analysts | get tables/checkpoints | 443 | 77 | 48 | 7.1 |
+| analysts | get tables/ends | 486 | 49 | 0 | 0.1 |
+| analysts | get tables/floor | 272 | 48 | 0 | 0 |
+| analysts | get tables/hint | 217 | 99 | 26 | 19 |
+| analysts | get tables/log | 2580 | 106 | 24 | 0.4 |
+| relays | get lake/checkpoints | 1.6 | 109 | 3.1 | 0.8 |
+| relays | get lake/end, for readers | 490 | 38 | 0 | 51 |
+| relays | get lake/ends | 331 | 36 | 0 | 0 |
+| relays | get lake/ends, for readers | 1336 | 37 | 0 | 0 |
+| relays | get lake/floor, for readers | 412 | 37 | 0 | 0 |
+| relays | get lake/log | 976 | 35 | 0.8 | 1.1 |
+| relays | get lake/log, for readers | 3377 | 39 | 3.7 | 6.5 |
+| relays | get tables/checkpoints, for readers | 382 | 79 | 53 | 13 |
+| relays | get tables/end | 1363 | 39 | 0.1 | 0 |
+| relays | get tables/end, for readers | 2095 | 39 | 0.1 | 0 |
+| relays | get tables/ends | 1787 | 40 | 0 | 0 |
+| relays | get tables/ends, for readers | 3520 | 38 | 0.1 | 0 |
+| relays | get tables/floor | 1153 | 39 | 0 | 0 |
+| relays | get tables/floor, for readers | 2070 | 38 | 0 | 0 |
+| relays | get tables/hint | 362 | 41 | 0 | 0 |
+| relays | get tables/hint, for readers | 535 | 39 | 0 | 0 |
+| relays | get tables/log | 9977 | 40 | 16 | 0 |
+| relays | get tables/log, for readers | 14354 | 39 | 28 | 2.1 |
+| relays | get tables/packs, for readers | 15 | 91 | 5.8 | 3.2 |
+| relays | put tables/checkpoints | 42 | 65 | 1.1 | 0 |
+| relays | put tables/ends | 1070 | 63 | 0.1 | 0 |
+| relays | put tables/hint | 81 | 63 | 1.1 | 0 |
+| relays | put tables/log | 4280 | 68 | 157 | 0 |
+| relays | put tables/packs | 42 | 170 | 20 | 0.3 |
+| relays | voucher tables/end | 313 | 41 | 0 | 0 |
+| relays | voucher tables/end, for readers | 552 | 39 | 0 | 0 |
+| relays | voucher tables/permits | 754 | 64 | 0 | 0 |
+| subscribers | get tables/data | 13 | 117 | 24 | 0 |
+| subscribers | get tables/log | 169 | 58 | 31 | 0.2 |
+| subscribers | get tables/packs | 242 | 96 | 79 | 20 |
+| upkeep | get lake/checkpoints | 0.6 | 117 | 1.1 | 0.3 |
+| upkeep | get lake/log | 629 | 43 | 0.8 | 1.1 |
+| upkeep | get tables/ends | 323 | 43 | 0 | 0 |
+| upkeep | get tables/log | 1838 | 44 | 24 | 0.8 |
+| upkeep | get tables/packs | 273 | 61 | 14 | 0.8 |
+| upkeep | put tables/data | 9.4 | 160 | 12 | 0 |
+| writers | get lake/labels | 950 | 44 | 0 | 8.6 |
+| writers | get lake/permits | 9956 | 43 | 0.1 | 5205 |
+| writers | get lake/relays | 670 | 42 | 0.4 | 220 |
+| writers | get lake/rosters | 2138 | 45 | 2.1 | 0.1 |
+| writers | get tables/hint | 98 | 87 | 11 | 0.2 |
+| writers | get tables/log | 1153 | 87 | 11 | 0.4 |
+| writers | put tables/data | 2.8 | 243 | 16 | 0 |
+
+## `f7de62fe`: `fleet duration_s=25 history.commits=50000 drain_s=10 commit.relays=12 commit.relay_machines=12 store.machines=48 streams.writers=6000 streams.rate=4000 analysts.people=12000 analysts.rate=4800`; machines: 92
+
+The course of the run. Rates are for a second, and waits in ms.
+
+| From, s | Commits due | Saved | p50 | p99 | Reads due | Answered | p50 | p99 |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 3984 | 3636 | 309 | 1485 | 4778 | 4559 | 161 | 533 |
+| 3 | 4008 | 4052 | 250 | 770 | 4807 | 4819 | 134 | 343 |
+| 6 | 4010 | 3766 | 235 | 1082 | 4796 | 4579 | 130 | 608 |
+| 9 | 4019 | 4189 | 311 | 1181 | 4787 | 4992 | 157 | 744 |
+| 12 | 3734 | 3805 | 197 | 745 | 4786 | 4802 | 117 | 322 |
+| 15 | 4244 | 4266 | 229 | 736 | 4783 | 4750 | 124 | 324 |
+| 18 | 3999 | 3934 | 206 | 665 | 4832 | 4862 | 121 | 349 |
+| 21 | 4004 | 3974 | 237 | 1528 | 4767 | 4697 | 133 | 363 |
+| 24 | 1314 | 1694 | 493 | 1612 | 1584 | 1860 | 148 | 398 |
+
+When machines had saved all the commits of a phase, in seconds.
+
+| Phase | The last was due | Half | 90% | The last | Which machine |
+|---|---|---|---|---|---|
+| The start | 5 | 5.56 | 5.69 | 5.70 | 17 |
+| The rest | 25 | 25.88 | 25.93 | 25.98 | 24 |
+
+The phases of the calls that ended, in ms.
+
+| Call and phase | p50 | p90 | p99 | % of all | % of the slowest 1% |
+|---|---|---|---|---|---|
+| **First commit to a table:** 64007, and 0 never ended | 222 | 466 | 856 | | |
+| behind its caller's last | 0 | 0 | 0 | 0.6 | 5.6 |
+| behind its process | 1.1 | 1.8 | 4.1 | 0.5 | 0.1 |
+| open | 60 | 119 | 241 | 27 | 12 |
+| upload | 0 | 0 | 0 | 0.1 | 0.4 |
+| commit or plan | 153 | 363 | 741 | 71 | 82 |
+| computing, within those | 1.1 | 1.9 | 3.8 | 0.5 | 0.2 |
+| **First read:** 90057, and 0 never ended | 129 | 260 | 550 | | |
+| behind its process | 1.2 | 2.1 | 3.7 | 0.9 | 0.2 |
+| open | 119 | 246 | 525 | 94 | 95 |
+| commit or plan | 3.8 | 21 | 76 | 5.6 | 5.0 |
+| computing, within those | 1.6 | 3.6 | 6.8 | 1.3 | 0.6 |
+| **Transaction:** 10113, and 0 never ended | 640 | 1245 | 1639 | | |
+| behind its caller's last | 0 | 0 | 0 | 0.3 | 0.2 |
+| behind its process | 1.1 | 1.8 | 4.1 | 0.2 | 0.1 |
+| open | 85 | 155 | 304 | 13 | 6.5 |
+| commit or plan | 541 | 1091 | 1546 | 87 | 93 |
+| computing, within those | 3.3 | 5.5 | 9.8 | 0.5 | 0.3 |
+| **Warm commit, hottest table:** 15462, and 0 never ended | 238 | 430 | 749 | | |
+| behind its caller's last | 0 | 0 | 0 | 0.9 | 13 |
+| behind its process | 1.1 | 1.8 | 3.9 | 0.5 | 0.1 |
+| upload | 0 | 0 | 0 | 0.1 | 0.3 |
+| commit or plan | 236 | 424 | 693 | 99 | 87 |
+| computing, within those | 0.7 | 1.0 | 2.1 | 0.3 | 0.1 |
+| **Warm commit, other tables:** 10369, and 0 never ended | 219 | 384 | 866 | | |
+| behind its caller's last | 0 | 0 | 0 | 0.8 | 8.5 |
+| behind its process | 1.1 | 1.8 | 4.1 | 0.5 | 0.1 |
+| upload | 0 | 0 | 0 | 0.1 | 0 |
+| commit or plan | 217 | 378 | 856 | 99 | 91 |
+| computing, within those | 0.6 | 1.0 | 2.0 | 0.3 | 0.1 |
+| **Warm read:** 29702, and 0 never ended | 146 | 245 | 427 | | |
+| behind its process | 1.1 | 1.7 | 3.0 | 0.7 | 0.2 |
+| open | 137 | 232 | 411 | 94 | 94 |
+| commit or plan | 4.8 | 16 | 70 | 5.2 | 5.8 |
+| computing, within those | 1.8 | 3.4 | 6.7 | 1.3 | 0.5 |
+
+Which commits were the slowest.
+
+| Commits | % of all | % of the slowest 1% |
+|---|---|---|
+| First commit to a table | 64 | 2.9 |
+| Transaction | 10 | 97 |
+| Warm commit, hottest table | 15 | 0 |
+| Warm commit, other tables | 10 | 0.1 |
+| To the hottest table | 30 | 78 |
+| Due in the start | 19 | 38 |
+| Due in second 0 | 4.0 | 29 |
+| Due in second 23 | 4.0 | 28 |
+| Due in second 24 | 3.9 | 23 |
+| From machine 31 | 3.2 | 4.4 |
+| From machine 17 | 3.1 | 4.3 |
+| From machine 21 | 3.1 | 3.9 |
+
+The processes until 26 s, in cores.
+
+| Role | Processes | Computing | In the kernel | Waiting for a core | The busiest process | MB/s to disk | µs for a commit |
+|---|---|---|---|---|---|---|---|
+| analysts | 128 | 12 | 3.0 | 1.2 | 0.2 | 1.6 | 3932 |
+| observer | 1 | 0 | 0 | 0 | 0 | 0 | 4.6 |
+| relays | 12 | 15 | 6.0 | 5.9 | 2.8 | 0.1 | 5351 |
+| store | 48 | 20 | 17 | 34 | 1.1 | 810 | 9456 |
+| subscribers | 128 | 3.0 | 0.8 | 0.4 | 0.4 | 0.6 | 989 |
+| upkeep | 8 | 2.9 | 1.0 | 1.9 | 0.7 | 0 | 1011 |
+| writers | 128 | 11 | 2.6 | 1.2 | 0.2 | 0.8 | 3455 |
+
+The machines until 26 s: each kind, with its least idle and those that took in and sent the most. The first six columns are % of the cores.
+
+| Machines of | Computing | In the kernel | Other programs | Taken by the host | Idle, for the disk | Idle | MB/s in | Out | Packets a ms | % sent again | MB/s to disk | % disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| **relays:** the mean of 12 | 15 | 6.3 | 17 | 5.0 | 0 | 56 | 22 | 66 | 46 | 0 | 0 | 0.1 |
+| machine 5 | 27 | 8.1 | 22 | 1.8 | 0 | 41 | 54 | 119 | 62 | 0.1 | 0 | 0.1 |
+| machine 7 | 26 | 8.2 | 22 | 2.8 | 0 | 41 | 48 | 163 | 64 | 0 | 0 | 0 |
+| **store:** the mean of 48 | 10 | 8.8 | 26 | 4.9 | 1.6 | 49 | 33 | 35 | 29 | 0 | 19 | 14 |
+| machine 55 | 15 | 11 | 33 | 5.4 | 2.0 | 33 | 35 | 35 | 29 | 0 | 18 | 19 |
+| machine 48 | 8.4 | 8.7 | 24 | 0.3 | 1.1 | 58 | 49 | 57 | 34 | 0 | 19 | 10 |
+| **writers:** the mean of 32 | 11 | 2.8 | 8.9 | 4.7 | 0 | 72 | 27 | 27 | 14 | 0 | 0 | 0.2 |
+| machine 32 | 24 | 7.9 | 13 | 11 | 0 | 45 | 64 | 64 | 20 | 0.1 | 0.2 | 0.4 |
+| machine 31 | 15 | 3.9 | 10 | 1.1 | 0 | 70 | 70 | 70 | 22 | 0 | 0 | 0 |
+
+The requests to the store, copies included: 55478 for each second of load.
+
+| Role | Request | A second | Mean ms | MB/s | Failed a second |
+|---|---|---|---|---|---|
+| analysts | get lake/labels | 2600 | 30 | 0.9 | 0 |
+| analysts | get lake/relays | 970 | 31 | 0.9 | 52 |
+| analysts | get lake/rosters | 1466 | 30 | 1.5 | 0 |
+| relays | get lake/checkpoints | 2.0 | 138 | 5.0 | 1.0 |
+| relays | get lake/end | 120 | 29 | 0 | 1.3 |
+| relays | get lake/end, for readers | 395 | 30 | 0 | 7.1 |
+| relays | get lake/ends | 393 | 29 | 0 | 0 |
+| relays | get lake/ends, for readers | 1255 | 29 | 0 | 0 |
+| relays | get lake/floor | 122 | 29 | 0 | 0 |
+| relays | get lake/floor, for readers | 370 | 29 | 0 | 0 |
+| relays | get lake/log | 993 | 29 | 0.9 | 0 |
+| relays | get lake/log, for readers | 3531 | 30 | 3.9 | 0 |
+| relays | get lake/probes | 208 | 29 | 0 | 0 |
+| relays | get tables/checkpoints, for readers | 406 | 35 | 16 | 5.1 |
+| relays | get tables/end | 1063 | 30 | 0 | 0 |
+| relays | get tables/end, for readers | 844 | 29 | 0 | 0 |
+| relays | get tables/ends | 1144 | 30 | 0 | 0 |
+| relays | get tables/ends, for readers | 1003 | 29 | 0 | 0 |
+| relays | get tables/floor | 1268 | 29 | 0 | 0 |
+| relays | get tables/floor, for readers | 1015 | 30 | 0 | 0 |
+| relays | get tables/hint | 470 | 30 | 0 | 0 |
+| relays | get tables/hint, for readers | 254 | 29 | 0 | 0 |
+| relays | get tables/inbox | 188 | 30 | 0 | 0 |
+| relays | get tables/log | 10129 | 30 | 16 | 0 |
+| relays | get tables/log, for readers | 7009 | 30 | 2.7 | 0 |
+| relays | put lake/log | 147 | 54 | 0.3 | 0 |
+| relays | put tables/checkpoints | 76 | 55 | 1.7 | 0 |
+| relays | put tables/end | 134 | 53 | 0 | 0 |
+| relays | put tables/ends | 1418 | 54 | 0.1 | 0 |
+| relays | put tables/log | 6340 | 57 | 292 | 0 |
+| relays | put tables/packs | 77 | 87 | 37 | 0 |
+| relays | voucher tables/end | 457 | 30 | 0 | 0 |
+| relays | voucher tables/end, for readers | 313 | 30 | 0 | 0 |
+| relays | voucher tables/permits | 887 | 54 | 0 | 0 |
+| subscribers | get tables/data | 32 | 91 | 60 | 0 |
+| subscribers | get tables/log | 89 | 42 | 38 | 0 |
+| subscribers | get tables/packs | 594 | 50 | 233 | 112 |
+| upkeep | get lake/checkpoints | 1.4 | 103 | 2.7 | 0.7 |
+| upkeep | get lake/log | 248 | 29 | 0.4 | 0 |
+| upkeep | get tables/data | 3.3 | 83 | 5.3 | 0 |
+| upkeep | get tables/end | 183 | 30 | 0 | 0 |
+| upkeep | get tables/ends | 369 | 29 | 0 | 0 |
+| upkeep | get tables/floor | 234 | 29 | 0 | 0 |
+| upkeep | get tables/hint | 183 | 30 | 0 | 0 |
+| upkeep | get tables/log | 3431 | 34 | 59 | 1.0 |
+| upkeep | get tables/packs | 777 | 43 | 33 | 0.1 |
+| upkeep | put tables/data | 15 | 122 | 37 | 0 |
+| writers | get lake/labels | 607 | 33 | 0 | 0 |
+| writers | get lake/relays | 435 | 33 | 0.4 | 16 |
+| writers | get lake/rosters | 629 | 33 | 0.6 | 0 |
+| writers | put tables/data | 4.4 | 170 | 25 | 0 |
+
+## `f7de62fe`, with one relay starved: `fleet duration_s=25 history.commits=50000 drain_s=10 commit.relays=12 commit.relay_machines=12 store.machines=48 streams.writers=6000 streams.rate=4000 analysts.people=12000 analysts.rate=4800`; machines: 92
+
+The course of the run. Rates are for a second, and waits in ms.
+
+| From, s | Commits due | Saved | p50 | p99 | Reads due | Answered | p50 | p99 |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 4014 | 2419 | 755 | never | 4809 | 3753 | 371 | never |
+| 3 | 3996 | 3182 | 987 | never | 4788 | 4274 | 409 | never |
+| 6 | 3979 | 2044 | 5565 | never | 4818 | 4196 | 484 | never |
+| 9 | 3998 | 1039 | never | never | 4794 | 4181 | 419 | never |
+| 12 | 3779 | 936 | never | never | 4844 | 4196 | 406 | never |
+| 15 | 4241 | 814 | never | never | 4776 | 4366 | 367 | never |
+| 18 | 4003 | 917 | never | never | 4773 | 4417 | 354 | never |
+| 21 | 3983 | 915 | never | never | 4806 | 4492 | 384 | never |
+| 24 | 1347 | 440 | never | never | 1611 | 2542 | 350 | never |
+| 27 | 0 | 461 |  |  | 0 | 279 |  |  |
+| 30 | 0 | 930 |  |  | 0 | 79 |  |  |
+| 33 | 0 | 209 |  |  | 0 | 27 |  |  |
+
+When machines had saved all the commits of a phase, in seconds.
+
+| Phase | The last was due | Half | 90% | The last | Which machine |
+|---|---|---|---|---|---|
+| The start | 5 | never | never | never | 39 |
+| The rest | 25 | never | never | never | 19 |
+
+The phases of the calls that ended, in ms.
+
+| Call and phase | p50 | p90 | p99 | % of all | % of the slowest 1% |
+|---|---|---|---|---|---|
+| **First commit to a table:** 63980, and 30737 never ended | 19811 | never | never | | |
+| behind its caller's last | 0 | 8890 | 20813 | 56 | 72 |
+| open | 75 | 251 | 2974 | 4.9 | 4.3 |
+| commit or plan | 832 | 4370 | 8961 | 39 | 24 |
+| **First read:** 90192, and 6349 never ended | 373 | 4572 | never | | |
+| behind its caller's last | 0 | 785 | 6027 | 41 | 81 |
+| behind its process | 1.1 | 2.1 | 7.4 | 0.2 | 0 |
+| open | 317 | 685 | 3643 | 55 | 18 |
+| commit or plan | 3.2 | 26 | 680 | 3.2 | 1.3 |
+| computing, within those | 1.6 | 3.8 | 9.1 | 0.3 | 0 |
+| **Transaction:** 9961, and 8244 never ended | never | never | never | | |
+| behind its caller's last | 0 | 2837 | 11382 | 5.4 | 1.6 |
+| open | 145 | 763 | 4437 | 3.1 | 1.9 |
+| commit or plan | 10757 | 25470 | 31472 | 91 | 96 |
+| **Warm commit, hottest table:** 15818, and 10368 never ended | never | never | never | | |
+| behind its caller's last | 1232 | 10818 | 20245 | 61 | 83 |
+| commit or plan | 2253 | 4781 | 6203 | 39 | 17 |
+| **Warm commit, other tables:** 10262, and 7754 never ended | never | never | never | | |
+| behind its caller's last | 2628 | 12562 | 20912 | 59 | 83 |
+| commit or plan | 2976 | 5376 | 8441 | 41 | 17 |
+| **Warm read:** 29865, and 3303 never ended | 423 | never | never | | |
+| behind its caller's last | 0 | 1129 | 6406 | 40 | 66 |
+| behind its process | 1.0 | 1.7 | 6.0 | 0.1 | 0 |
+| open | 363 | 617 | 5032 | 58 | 33 |
+| commit or plan | 4.4 | 24 | 496 | 2.1 | 1.3 |
+| computing, within those | 2.3 | 4.2 | 11 | 0.3 | 0 |
+
+Which commits were the slowest.
+
+| Commits | % of all | % of the slowest 1% |
+|---|---|---|
+| First commit to a table | 64 | 54 |
+| Transaction | 10.0 | 14 |
+| Warm commit, hottest table | 16 | 18 |
+| Warm commit, other tables | 10 | 14 |
+| To the hottest table | 30 | 32 |
+| Due in the start | 19 | 2.6 |
+| Due in second 24 | 4.0 | 7.1 |
+| Due in second 22 | 4.0 | 6.9 |
+| Due in second 21 | 4.0 | 6.9 |
+| From machine 31 | 3.1 | 3.3 |
+| From machine 17 | 3.1 | 3.2 |
+| From machine 37 | 3.2 | 3.2 |
+
+The processes until 35 s, in cores.
+
+| Role | Processes | Computing | In the kernel | Waiting for a core | The busiest process | MB/s to disk | µs for a commit |
+|---|---|---|---|---|---|---|---|
+| analysts | 128 | 10 | 2.7 | 1.1 | 0.2 | 1.2 | 10510 |
+| observer | 1 | 0 | 0 | 0 | 0 | 0 | 20 |
+| relays | 12 | 11 | 4.9 | 5.6 | 2.1 | 0 | 12890 |
+| store | 48 | 13 | 10 | 12 | 0.7 | 288 | 18947 |
+| subscribers | 128 | 1.1 | 0.4 | 0.3 | 0.1 | 0.2 | 1227 |
+| upkeep | 8 | 0.8 | 0.2 | 0.4 | 0.2 | 0 | 824 |
+| writers | 128 | 5.9 | 1.8 | 1.0 | 0.1 | 0.3 | 6280 |
+
+The machines until 35 s: each kind, with its least idle and those that took in and sent the most. The first six columns are % of the cores.
+
+| Machines of | Computing | In the kernel | Other programs | Taken by the host | Idle, for the disk | Idle | MB/s in | Out | Packets a ms | % sent again | MB/s to disk | % disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| **relays:** the mean of 12 | 11 | 5.1 | 13 | 11 | 0 | 59 | 14 | 35 | 34 | 0.1 | 0 | 0.1 |
+| machine 9 | 16 | 7.5 | 0 | 63 | 0 | 13 | 16 | 16 | 30 | 1.4 | 0 | 0.1 |
+| machine 5 | 20 | 6.5 | 22 | 1.6 | 0 | 50 | 32 | 93 | 57 | 0 | 0 | 0.1 |
+| **store:** the mean of 48 | 6.7 | 5.4 | 17 | 5.5 | 0.9 | 64 | 10 | 10 | 18 | 0 | 6.9 | 7.6 |
+| machine 72 | 6.1 | 6.6 | 16 | 25 | 1.5 | 45 | 8.8 | 8.8 | 17 | 0 | 6.4 | 16 |
+| machine 51 | 6.5 | 5.1 | 17 | 0.5 | 0.7 | 70 | 15 | 15 | 21 | 0 | 7.3 | 5.0 |
+| machine 52 | 6.9 | 5.5 | 17 | 0.7 | 0.8 | 70 | 14 | 16 | 20 | 0 | 6.9 | 5.6 |
+| **writers:** the mean of 32 | 6.9 | 2.0 | 6.1 | 5.5 | 0 | 79 | 10 | 10 | 9.2 | 0.1 | 0 | 0 |
+| machine 31 | 10 | 5.2 | 0.9 | 54 | 0 | 30 | 18 | 18 | 9.7 | 0.2 | 0 | 0 |
+| machine 25 | 8.7 | 2.2 | 7.2 | 2.0 | 0 | 80 | 21 | 21 | 12 | 0.1 | 0 | 0 |
+
+The requests to the store, copies included: 44112 for each second of load.
+
+| Role | Request | A second | Mean ms | MB/s | Failed a second |
+|---|---|---|---|---|---|
+| analysts | get lake/labels | 2634 | 31 | 0.9 | 0 |
+| analysts | get lake/permits | 548 | 29 | 0 | 0 |
+| analysts | get lake/relays | 985 | 33 | 0.9 | 53 |
+| analysts | get lake/rosters | 1525 | 32 | 1.5 | 0 |
+| analysts | get tables/checkpoints | 275 | 30 | 5.7 | 0 |
+| relays | get lake/checkpoints | 2.0 | 180 | 5.1 | 1.0 |
+| relays | get lake/end | 280 | 33 | 0 | 1.9 |
+| relays | get lake/end, for readers | 473 | 31 | 0 | 7.4 |
+| relays | get lake/ends | 588 | 30 | 0 | 0 |
+| relays | get lake/ends, for readers | 1325 | 30 | 0 | 0 |
+| relays | get lake/floor | 231 | 29 | 0 | 0 |
+| relays | get lake/floor, for readers | 442 | 30 | 0 | 0 |
+| relays | get lake/log | 1312 | 43 | 7.5 | 0 |
+| relays | get lake/log, for readers | 1270 | 35 | 3.2 | 0 |
+| relays | get lake/probes | 203 | 34 | 0 | 0 |
+| relays | get tables/checkpoints, for readers | 143 | 40 | 2.8 | 0.3 |
+| relays | get tables/end | 1248 | 36 | 0 | 0 |
+| relays | get tables/end, for readers | 905 | 33 | 0 | 0 |
+| relays | get tables/ends | 1017 | 38 | 0 | 0 |
+| relays | get tables/ends, for readers | 1095 | 33 | 0 | 0 |
+| relays | get tables/floor | 859 | 37 | 0 | 0 |
+| relays | get tables/floor, for readers | 917 | 33 | 0 | 0 |
+| relays | get tables/hint | 315 | 40 | 0 | 0 |
+| relays | get tables/hint, for readers | 260 | 32 | 0 | 0 |
+| relays | get tables/inbox | 112 | 42 | 0.1 | 0 |
+| relays | get tables/log | 7488 | 34 | 11 | 0 |
+| relays | get tables/log, for readers | 6462 | 36 | 13 | 4.1 |
+| relays | get tables/packs, for readers | 7.2 | 88 | 2.4 | 2.2 |
+| relays | put tables/ends | 827 | 61 | 0.1 | 0 |
+| relays | put tables/hint | 64 | 56 | 1.0 | 0 |
+| relays | put tables/log | 3658 | 59 | 156 | 0 |
+| relays | put tables/packs | 15 | 99 | 7.3 | 0 |
+| relays | voucher tables/end | 291 | 40 | 0 | 0 |
+| relays | voucher tables/end, for readers | 279 | 32 | 0 | 0 |
+| relays | voucher tables/permits | 587 | 83 | 0 | 0 |
+| subscribers | get lake/rosters | 89 | 37 | 0.1 | 0 |
+| subscribers | get tables/data | 12 | 86 | 22 | 0 |
+| subscribers | get tables/log | 128 | 43 | 25 | 0 |
+| subscribers | get tables/packs | 103 | 61 | 38 | 8.1 |
+| upkeep | get lake/checkpoints | 0.7 | 148 | 1.9 | 0.4 |
+| upkeep | get lake/log | 114 | 30 | 0.4 | 0 |
+| upkeep | get tables/end | 147 | 33 | 0 | 0 |
+| upkeep | get tables/ends | 279 | 31 | 0 | 0 |
+| upkeep | get tables/floor | 193 | 30 | 0 | 0 |
+| upkeep | get tables/hint | 150 | 34 | 0 | 0 |
+| upkeep | get tables/log | 1550 | 33 | 17 | 0.2 |
+| upkeep | get tables/packs | 139 | 50 | 7.1 | 0.5 |
+| upkeep | put tables/data | 3.6 | 108 | 7.1 | 0 |
+| writers | get lake/labels | 476 | 37 | 0 | 0 |
+| writers | get lake/permits | 608 | 30 | 0 | 0 |
+| writers | get lake/relays | 334 | 36 | 0.3 | 17 |
+| writers | get lake/rosters | 573 | 34 | 0.6 | 0 |
+| writers | put tables/data | 1.5 | 195 | 8.3 | 0 |
+
+## `19af0ad0`: `fleet duration_s=25 history.commits=50000 drain_s=10 commit.relays=12 commit.relay_machines=12 store.machines=43`; machines: 83
+
+The course of the run. Rates are for a second, and waits in ms.
+
+| From, s | Commits due | Saved | p50 | p99 | Reads due | Answered | p50 | p99 |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 9997 | 5486 | 969 | never | 12007 | 8326 | 437 | 6013 |
+| 3 | 10007 | 3145 | 11472 | never | 11938 | 8762 | 1429 | never |
+| 6 | 9984 | 515 | never | never | 12001 | 8707 | 2533 | never |
+| 9 | 10022 | 2477 | never | never | 12008 | 8712 | 3326 | never |
+| 12 | 9339 | 2644 | never | never | 11993 | 8360 | 4583 | never |
+| 15 | 10686 | 2342 | never | never | 11989 | 8305 | 6510 | never |
+| 18 | 9990 | 1885 | never | never | 11979 | 7377 | 8384 | never |
+| 21 | 9987 | 448 | never | never | 12015 | 6144 | 7241 | never |
+| 24 | 3368 | 892 | never | never | 4033 | 5229 | 5967 | never |
+| 27 | 0 | 474 |  |  | 0 | 7524 |  |  |
+| 30 | 0 | 1854 |  |  | 0 | 5670 |  |  |
+| 33 | 0 | 1012 |  |  | 0 | 1122 |  |  |
+
+When machines had saved all the commits of a phase, in seconds.
+
+| Phase | The last was due | Half | 90% | The last | Which machine |
+|---|---|---|---|---|---|
+| The start | 5 | never | never | never | 18 |
+| The rest | 25 | never | never | never | 34 |
+
+The phases of the calls that ended, in ms.
+
+| Call and phase | p50 | p90 | p99 | % of all | % of the slowest 1% |
+|---|---|---|---|---|---|
+| **First commit to a table:** 159734, and 101497 never ended | never | never | never | | |
+| behind its caller's last | 0 | 12376 | 23011 | 55 | 69 |
+| open | 219 | 2267 | 8784 | 13 | 16 |
+| commit or plan | 866 | 6749 | 9608 | 32 | 15 |
+| **First read:** 225583, and 37157 never ended | 3141 | never | never | | |
+| behind its caller's last | 0 | 6363 | 13214 | 47 | 63 |
+| open | 914 | 4446 | 8568 | 48 | 28 |
+| commit or plan | 14 | 232 | 3709 | 4.5 | 8.7 |
+| computing, within those | 2.2 | 8.3 | 23 | 0.1 | 0 |
+| **Transaction:** 25361, and 24448 never ended | never | never | never | | |
+| behind its caller's last | 0 | 0 | 12003 | 2.9 | 0 |
+| open | 398 | 2207 | 4805 | 8.5 | 2.6 |
+| commit or plan | 12111 | 18922 | 30910 | 89 | 97 |
+| **Warm commit, hottest table:** 39194, and 31971 never ended | never | never | never | | |
+| behind its caller's last | 8878 | 18846 | 24121 | 61 | 85 |
+| commit or plan | 5685 | 10367 | 15970 | 39 | 15 |
+| **Warm commit, other tables:** 25850, and 22704 never ended | never | never | never | | |
+| behind its caller's last | 7227 | 18666 | 24082 | 72 | 86 |
+| commit or plan | 3033 | 5889 | 10722 | 28 | 14 |
+| **Warm read:** 74307, and 10021 never ended | 4047 | never | never | | |
+| behind its caller's last | 1090 | 8293 | 14186 | 63 | 69 |
+| open | 1056 | 3175 | 7275 | 33 | 20 |
+| commit or plan | 25 | 262 | 3072 | 3.7 | 10 |
+| computing, within those | 3.9 | 12 | 25 | 0.1 | 0 |
+
+Which commits were the slowest.
+
+| Commits | % of all | % of the slowest 1% |
+|---|---|---|
+| First commit to a table | 64 | 56 |
+| Transaction | 10 | 14 |
+| Warm commit, hottest table | 16 | 18 |
+| Warm commit, other tables | 10 | 13 |
+| To the hottest table | 30 | 31 |
+| Due in the start | 19 | 4.6 |
+| Due in second 15 | 4.8 | 6.5 |
+| Due in second 24 | 4.0 | 5.6 |
+| Due in second 22 | 4.0 | 5.6 |
+| From machine 28 | 3.9 | 4.0 |
+| From machine 25 | 3.9 | 4.0 |
+| From machine 26 | 3.9 | 3.9 |
+
+The processes until 35 s, in cores.
+
+| Role | Processes | Computing | In the kernel | Waiting for a core | The busiest process | MB/s to disk | µs for a commit |
+|---|---|---|---|---|---|---|---|
+| analysts | 128 | 34 | 12 | 13 | 0.4 | 2.7 | 22882 |
+| observer | 1 | 0 | 0 | 0 | 0.1 | 0 | 29 |
+| relays | 12 | 21 | 7.8 | 15 | 3.4 | 0.1 | 14729 |
+| store | 43 | 17 | 17 | 15 | 1.0 | 507 | 17030 |
+| subscribers | 128 | 1.7 | 1.1 | 2.4 | 0.2 | 0.3 | 1394 |
+| upkeep | 8 | 1.2 | 0.6 | 2.2 | 0.3 | 0 | 909 |
+| writers | 128 | 12 | 5.2 | 11 | 0.2 | 0.4 | 8650 |
+
+The machines until 35 s: each kind, with its least idle and those that took in and sent the most. The first six columns are % of the cores.
+
+| Machines of | Computing | In the kernel | Other programs | Taken by the host | Idle, for the disk | Idle | MB/s in | Out | Packets a ms | % sent again | MB/s to disk | % disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| **relays:** the mean of 12 | 22 | 8.1 | 19 | 10 | 0 | 41 | 32 | 90 | 63 | 0.9 | 0.2 | 0.5 |
+| machine 6 | 24 | 9.0 | 20 | 19 | 0 | 28 | 44 | 51 | 68 | 2.7 | 0.2 | 1.1 |
+| machine 7 | 28 | 10 | 23 | 0.4 | 0 | 38 | 62 | 122 | 94 | 1.4 | 0.2 | 0.2 |
+| machine 1 | 24 | 8.0 | 22 | 2.1 | 0 | 43 | 37 | 128 | 70 | 0.5 | 0.2 | 0.3 |
+| **store:** the mean of 43 | 6.6 | 6.5 | 17 | 11 | 1.0 | 57 | 22 | 31 | 32 | 0 | 13 | 13 |
+| machine 59 | 6.0 | 6.9 | 13 | 40 | 1.4 | 33 | 18 | 26 | 26 | 0.1 | 12 | 26 |
+| machine 53 | 6.3 | 6.1 | 15 | 0.5 | 0.8 | 71 | 27 | 32 | 33 | 0 | 13 | 9.1 |
+| machine 57 | 9.1 | 7.6 | 20 | 10 | 1.2 | 52 | 25 | 46 | 32 | 0 | 13 | 15 |
+| **writers:** the mean of 28 | 22 | 8.3 | 12 | 13 | 0 | 45 | 47 | 47 | 29 | 1.9 | 0.4 | 0.6 |
+| machine 16 | 24 | 9.9 | 5.8 | 35 | 0 | 25 | 41 | 41 | 29 | 2.3 | 0.2 | 0.8 |
+| machine 33 | 18 | 9.7 | 11 | 24 | 0 | 37 | 61 | 61 | 27 | 1.9 | 0.2 | 0.2 |
+
+The requests to the store, copies included: 117309 for each second of load.
+
+| Role | Request | A second | Mean ms | MB/s | Failed a second |
+|---|---|---|---|---|---|
+| analysts | get lake/checkpoints | 34 | 53 | 5.2 | 2.0 |
+| analysts | get lake/ends | 339 | 45 | 0 | 0 |
+| analysts | get lake/floor | 292 | 62 | 0.2 | 0 |
+| analysts | get lake/labels | 3128 | 62 | 0.3 | 52 |
+| analysts | get lake/log | 4554 | 52 | 25 | 0 |
+| analysts | get lake/permits | 13205 | 46 | 0.2 | 944 |
+| analysts | get lake/rosters | 12637 | 53 | 11 | 0 |
+| analysts | get tables/checkpoints | 2008 | 49 | 222 | 11 |
+| analysts | get tables/ends | 422 | 45 | 0 | 0 |
+| analysts | get tables/floor | 286 | 55 | 0 | 0 |
+| analysts | get tables/hint | 179 | 59 | 13 | 11 |
+| analysts | get tables/log | 2791 | 56 | 18 | 0 |
+| relays | get lake/checkpoints | 2.3 | 166 | 4.2 | 1.1 |
+| relays | get lake/end, for readers | 370 | 43 | 0 | 0.2 |
+| relays | get lake/ends | 283 | 44 | 0 | 0 |
+| relays | get lake/ends, for readers | 1096 | 46 | 0 | 0.2 |
+| relays | get lake/floor, for readers | 398 | 72 | 0 | 0.1 |
+| relays | get lake/log | 860 | 58 | 2.8 | 0.4 |
+| relays | get lake/log, for readers | 2128 | 53 | 8.7 | 1.6 |
+| relays | get tables/checkpoints, for readers | 350 | 100 | 32 | 19 |
+| relays | get tables/end | 1718 | 59 | 0.1 | 1.1 |
+| relays | get tables/end, for readers | 2407 | 57 | 0.1 | 1.5 |
+| relays | get tables/ends | 2104 | 58 | 0 | 2.0 |
+| relays | get tables/ends, for readers | 4208 | 53 | 0.1 | 3.7 |
+| relays | get tables/floor | 1578 | 57 | 0 | 0.8 |
+| relays | get tables/floor, for readers | 2493 | 54 | 0 | 1.8 |
+| relays | get tables/hint | 531 | 63 | 0 | 0.1 |
+| relays | get tables/hint, for readers | 650 | 61 | 0 | 0.6 |
+| relays | get tables/inbox | 239 | 62 | 9.2 | 0.8 |
+| relays | get tables/log | 10756 | 60 | 19 | 7.8 |
+| relays | get tables/log, for readers | 16064 | 58 | 31 | 17 |
+| relays | get tables/packs, for readers | 47 | 135 | 16 | 14 |
+| relays | put tables/ends | 1202 | 77 | 0.1 | 0.8 |
+| relays | put tables/hint | 88 | 77 | 1.6 | 0 |
+| relays | put tables/inbox | 21 | 131 | 15 | 0.1 |
+| relays | put tables/log | 4180 | 82 | 151 | 2.2 |
+| relays | put tables/packs | 106 | 207 | 54 | 0.5 |
+| relays | voucher tables/end | 388 | 61 | 0 | 0.1 |
+| relays | voucher tables/end, for readers | 657 | 61 | 0 | 0.4 |
+| relays | voucher tables/permits | 1148 | 95 | 0 | 0 |
+| subscribers | get lake/rosters | 363 | 47 | 0.3 | 0 |
+| subscribers | get tables/data | 20 | 107 | 38 | 0.1 |
+| subscribers | get tables/log | 63 | 49 | 4.9 | 0 |
+| subscribers | get tables/packs | 639 | 187 | 248 | 43 |
+| upkeep | get lake/checkpoints | 0.7 | 107 | 1.4 | 0.4 |
+| upkeep | get lake/log | 619 | 46 | 3.1 | 0 |
+| upkeep | get tables/ends | 334 | 43 | 0 | 0 |
+| upkeep | get tables/log | 1772 | 49 | 20 | 1.3 |
+| upkeep | get tables/packs | 430 | 71 | 20 | 1.2 |
+| upkeep | put tables/data | 4.9 | 146 | 12 | 0 |
+| writers | get lake/labels | 1340 | 65 | 0 | 23 |
+| writers | get lake/permits | 7374 | 44 | 0.1 | 362 |
+| writers | get lake/rosters | 5038 | 53 | 4.6 | 0 |
+| writers | get tables/hint | 52 | 45 | 2.7 | 1.0 |
+| writers | get tables/log | 651 | 45 | 5.1 | 0 |
+| writers | put tables/data | 3.1 | 294 | 17 | 0 |
+
+## `19af0ad0`: `fleet duration_s=20 history.commits=50000 drain_s=10 commit.relays=12 commit.relay_machines=12 store.machines=43 streams.multi_table_share=0`; machines: 83
+
+The course of the run. Rates are for a second, and waits in ms.
+
+| From, s | Commits due | Saved | p50 | p99 | Reads due | Answered | p50 | p99 |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 9995 | 7954 | 361 | 1705 | 12132 | 10258 | 241 | 1639 |
+| 2 | 9952 | 9035 | 335 | 2797 | 11997 | 10751 | 255 | 2479 |
+| 4 | 10033 | 8775 | 527 | 3812 | 11990 | 10814 | 356 | 3728 |
+| 6 | 10004 | 8104 | 1056 | 8358 | 11958 | 10533 | 610 | 11300 |
+| 8 | 10030 | 7576 | 1920 | 20477 | 12061 | 9536 | 1248 | never |
+| 10 | 9966 | 6802 | 2857 | never | 12018 | 8232 | 2293 | never |
+| 12 | 9990 | 6596 | 5450 | never | 11904 | 7240 | 4211 | never |
+| 14 | 9994 | 5698 | 8267 | never | 12028 | 6614 | 5499 | never |
+| 16 | 9995 | 4562 | 9784 | never | 12040 | 7154 | 6247 | never |
+| 18 | 10002 | 4662 | 9390 | never | 12043 | 6986 | 6160 | never |
+| 20 | 0 | 3912 |  |  | 0 | 5591 |  |  |
+| 22 | 0 | 3248 |  |  | 0 | 4451 |  |  |
+| 24 | 0 | 3116 |  |  | 0 | 4246 |  |  |
+| 26 | 0 | 4354 |  |  | 0 | 4549 |  |  |
+| 28 | 0 | 5478 |  |  | 0 | 3398 |  |  |
+
+When machines had saved all the commits of a phase, in seconds.
+
+| Phase | The last was due | Half | 90% | The last | Which machine |
+|---|---|---|---|---|---|
+| The start | 5 | 9.04 | 10.06 | 10.71 | 18 |
+| The rest | 20 | never | never | never | 34 |
+
+The phases of the calls that ended, in ms.
+
+| Call and phase | p50 | p90 | p99 | % of all | % of the slowest 1% |
+|---|---|---|---|---|---|
+| **First commit to a table:** 153655, and 14069 never ended | 1490 | 16636 | never | | |
+| behind its caller's last | 0 | 6642 | 13944 | 51 | 47 |
+| open | 247 | 2602 | 10794 | 34 | 41 |
+| commit or plan | 195 | 1081 | 5488 | 16 | 12 |
+| **First read:** 188504, and 14256 never ended | 1168 | 12772 | never | | |
+| behind its caller's last | 0 | 3470 | 11314 | 35 | 38 |
+| behind its process | 1.2 | 5.2 | 38 | 0.1 | 0 |
+| open | 500 | 4198 | 10276 | 56 | 50 |
+| commit or plan | 22 | 411 | 5024 | 8.8 | 12 |
+| computing, within those | 2.1 | 8.8 | 27 | 0.2 | 0.1 |
+| **Warm commit, hottest table:** 30652, and 3607 never ended | 2625 | never | never | | |
+| behind its caller's last | 449 | 8901 | 14613 | 65 | 88 |
+| commit or plan | 1026 | 2669 | 6490 | 35 | 12 |
+| **Warm commit, other tables:** 15611, and 2494 never ended | 3927 | never | never | | |
+| behind its caller's last | 507 | 9796 | 14910 | 63 | 59 |
+| commit or plan | 405 | 5169 | 13246 | 37 | 41 |
+| **Warm read:** 51838, and 5382 never ended | 1625 | never | never | | |
+| behind its caller's last | 0 | 7085 | 12576 | 55 | 48 |
+| open | 254 | 3105 | 9203 | 34 | 42 |
+| commit or plan | 56 | 819 | 5087 | 11 | 10 |
+| computing, within those | 3.0 | 13 | 35 | 0.2 | 0.1 |
+
+Which commits were the slowest.
+
+| Commits | % of all | % of the slowest 1% |
+|---|---|---|
+| First commit to a table | 77 | 70 |
+| Warm commit, hottest table | 15 | 18 |
+| Warm commit, other tables | 7.8 | 12 |
+| To the hottest table | 25 | 24 |
+| Due in the start | 24 | 0 |
+| Due in second 19 | 5.0 | 19 |
+| Due in second 18 | 5.0 | 17 |
+| Due in second 17 | 5.0 | 15 |
+| From machine 28 | 3.9 | 8.1 |
+| From machine 26 | 3.9 | 7.6 |
+| From machine 27 | 3.9 | 7.5 |
+
+The processes until 30 s, in cores.
+
+| Role | Processes | Computing | In the kernel | Waiting for a core | The busiest process | MB/s to disk | µs for a commit |
+|---|---|---|---|---|---|---|---|
+| analysts | 128 | 33 | 11 | 22 | 0.4 | 2.6 | 7431 |
+| observer | 1 | 0 | 0 | 0 | 0 | 0 | 3.8 |
+| relays | 12 | 19 | 8.6 | 18 | 2.6 | 0 | 4587 |
+| store | 43 | 22 | 19 | 20 | 1.4 | 868 | 6967 |
+| subscribers | 128 | 3.7 | 1.3 | 4.4 | 0.4 | 0.8 | 831 |
+| upkeep | 8 | 2.7 | 1.0 | 6.9 | 1.4 | 0 | 622 |
+| writers | 128 | 20 | 7.0 | 20 | 0.3 | 1.2 | 4538 |
+
+The machines until 30 s: each kind, with its least idle and those that took in and sent the most. The first six columns are % of the cores.
+
+| Machines of | Computing | In the kernel | Other programs | Taken by the host | Idle, for the disk | Idle | MB/s in | Out | Packets a ms | % sent again | MB/s to disk | % disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| **relays:** the mean of 12 | 20 | 8.9 | 19 | 12 | 0 | 40 | 35 | 110 | 78 | 1.6 | 0 | 0.2 |
+| machine 11 | 18 | 10 | 13 | 38 | 0 | 21 | 25 | 78 | 66 | 3.1 | 0 | 0 |
+| machine 5 | 19 | 8.8 | 24 | 0.7 | 0.1 | 47 | 64 | 128 | 110 | 1.9 | 0 | 0.8 |
+| machine 2 | 22 | 9.1 | 21 | 6.8 | 0 | 42 | 43 | 147 | 89 | 1.1 | 0 | 0 |
+| **store:** the mean of 43 | 8.7 | 7.5 | 22 | 7.8 | 1.2 | 52 | 40 | 57 | 42 | 0 | 22 | 14 |
+| machine 81 | 5.1 | 8.0 | 16 | 35 | 1.6 | 34 | 41 | 58 | 32 | 0.1 | 22 | 26 |
+| machine 82 | 8.1 | 8.0 | 23 | 6.2 | 1.2 | 53 | 51 | 68 | 44 | 0 | 22 | 14 |
+| machine 44 | 8.0 | 7.3 | 21 | 0.9 | 1.3 | 61 | 48 | 74 | 43 | 0 | 23 | 12 |
+| **writers:** the mean of 28 | 27 | 9.1 | 13 | 14 | 0 | 37 | 70 | 70 | 41 | 2.2 | 0 | 0.2 |
+| machine 21 | 27 | 11 | 6.3 | 37 | 0 | 19 | 56 | 56 | 50 | 3.5 | 0 | 0.4 |
+| machine 22 | 34 | 11 | 13 | 9.1 | 0 | 33 | 103 | 103 | 37 | 1.0 | 0 | 0.3 |
+
+The requests to the store, copies included: 186028 for each second of load.
+
+| Role | Request | A second | Mean ms | MB/s | Failed a second |
+|---|---|---|---|---|---|
+| analysts | get lake/checkpoints | 146 | 73 | 25 | 7.3 |
+| analysts | get lake/labels | 3455 | 57 | 0.4 | 25 |
+| analysts | get lake/permits | 32802 | 52 | 0.2 | 11947 |
+| analysts | get lake/rosters | 15391 | 57 | 15 | 0 |
+| analysts | get tables/checkpoints | 2296 | 80 | 430 | 88 |
+| analysts | get tables/ends | 838 | 52 | 0 | 0 |
+| analysts | get tables/floor | 481 | 48 | 0 | 0 |
+| analysts | get tables/hint | 334 | 67 | 20 | 2.4 |
+| analysts | get tables/hint2 | 36 | 67 | 4.3 | 0 |
+| analysts | get tables/log | 5538 | 69 | 39 | 0 |
+| relays | get lake/checkpoints | 2.4 | 123 | 6.2 | 1.2 |
+| relays | get tables/checkpoints, for readers | 582 | 53 | 31 | 7.5 |
+| relays | get tables/end | 2530 | 45 | 0.1 | 0 |
+| relays | get tables/end, for readers | 3213 | 44 | 0.1 | 0 |
+| relays | get tables/ends | 4789 | 44 | 0.1 | 0 |
+| relays | get tables/ends, for readers | 6284 | 43 | 0.1 | 0 |
+| relays | get tables/floor | 2710 | 43 | 0 | 0 |
+| relays | get tables/floor, for readers | 3632 | 43 | 0 | 0 |
+| relays | get tables/hint | 844 | 45 | 0 | 0 |
+| relays | get tables/hint, for readers | 830 | 46 | 0 | 0 |
+| relays | get tables/log | 20110 | 46 | 37 | 0.1 |
+| relays | get tables/log, for readers | 24707 | 45 | 38 | 0 |
+| relays | put tables/checkpoints | 91 | 70 | 3.0 | 0 |
+| relays | put tables/ends | 1566 | 69 | 0.1 | 0 |
+| relays | put tables/hint | 141 | 71 | 1.1 | 0 |
+| relays | put tables/log | 5561 | 74 | 278 | 0.5 |
+| relays | put tables/packs | 244 | 92 | 120 | 0 |
+| relays | voucher tables/end | 666 | 45 | 0 | 0 |
+| relays | voucher tables/end, for readers | 888 | 46 | 0 | 0 |
+| relays | voucher tables/permits | 1290 | 67 | 0 | 0.1 |
+| subscribers | get tables/data | 78 | 113 | 147 | 0.1 |
+| subscribers | get tables/log | 178 | 52 | 25 | 0.1 |
+| subscribers | get tables/packs | 1165 | 90 | 502 | 135 |
+| upkeep | get lake/checkpoints | 0.9 | 123 | 2.3 | 0.5 |
+| upkeep | get tables/checkpoints | 28 | 55 | 2.4 | 0.8 |
+| upkeep | get tables/data | 4.3 | 355 | 6.6 | 0.5 |
+| upkeep | get tables/log | 2996 | 61 | 60 | 2.4 |
+| upkeep | get tables/packs | 1531 | 133 | 80 | 5.4 |
+| upkeep | put tables/data | 21 | 258 | 55 | 0.2 |
+| writers | get lake/labels | 1619 | 57 | 0 | 9.8 |
+| writers | get lake/permits | 19095 | 46 | 0.1 | 7452 |
+| writers | get lake/rosters | 8452 | 51 | 8.4 | 0 |
+| writers | get tables/ends | 695 | 43 | 0 | 0 |
+| writers | get tables/hint | 268 | 49 | 11 | 1.1 |
+| writers | get tables/hint2 | 18 | 53 | 2.0 | 0 |
+| writers | get tables/log | 3378 | 53 | 34 | 0 |
+| writers | put tables/data | 8.9 | 271 | 50 | 0.1 |
+
+## `fa67e32f`: `fleet duration_s=25 history.commits=50000 drain_s=10 commit.relays=12 commit.relay_machines=12 store.machines=52 streams.writers=4500 streams.rate=3000 analysts.people=9000 analysts.rate=3600`; machines: 96
+
+The course of the run. Rates are for a second, and waits in ms.
+
+| From, s | Commits due | Saved | p50 | p99 | Reads due | Answered | p50 | p99 |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 2986 | 2604 | 363 | 1464 | 3599 | 3380 | 158 | 569 |
+| 3 | 3021 | 2977 | 360 | 1328 | 3596 | 3628 | 154 | 558 |
+| 6 | 2987 | 3127 | 274 | 1104 | 3620 | 3630 | 152 | 542 |
+| 9 | 3003 | 2963 | 263 | 1244 | 3596 | 3613 | 134 | 472 |
+| 12 | 2813 | 2875 | 192 | 1444 | 3604 | 3480 | 128 | 623 |
+| 15 | 3190 | 3121 | 284 | 1165 | 3605 | 3686 | 148 | 496 |
+| 18 | 3005 | 3068 | 241 | 1053 | 3583 | 3595 | 143 | 531 |
+| 21 | 2993 | 2431 | 391 | 2520 | 3588 | 3476 | 171 | 1257 |
+| 24 | 996 | 1827 | 391 | 1227 | 1211 | 1514 | 201 | 750 |
+
+When machines had saved all the commits of a phase, in seconds.
+
+| Phase | The last was due | Half | 90% | The last | Which machine |
+|---|---|---|---|---|---|
+| The start | 5 | 6.22 | 6.23 | 6.42 | 27 |
+| The rest | 25 | 25.64 | 25.68 | 25.79 | 30 |
+
+The phases of the calls that ended, in ms.
+
+| Call and phase | p50 | p90 | p99 | % of all | % of the slowest 1% |
+|---|---|---|---|---|---|
+| **First commit to a table:** 47918, and 0 never ended | 273 | 610 | 1228 | | |
+| behind its caller's last | 0 | 0 | 338 | 2.8 | 22 |
+| behind its process | 1.1 | 1.9 | 7.4 | 0.4 | 0.1 |
+| open | 68 | 150 | 307 | 25 | 15 |
+| commit or plan | 180 | 483 | 950 | 71 | 62 |
+| computing, within those | 1.0 | 1.8 | 4.0 | 0.4 | 0.1 |
+| **First read:** 67625, and 0 never ended | 147 | 320 | 657 | | |
+| behind its process | 1.2 | 2.3 | 7.1 | 0.8 | 0.2 |
+| open | 134 | 295 | 613 | 92 | 89 |
+| commit or plan | 4.4 | 36 | 118 | 7.2 | 10 |
+| computing, within those | 1.4 | 3.2 | 6.8 | 1.0 | 0.4 |
+| **Transaction:** 7574, and 0 never ended | 943 | 1531 | 2569 | | |
+| behind its caller's last | 0 | 0 | 400 | 1.1 | 3.7 |
+| behind its process | 1.1 | 1.9 | 7.4 | 0.1 | 0.1 |
+| open | 108 | 226 | 446 | 12 | 14 |
+| commit or plan | 810 | 1338 | 2289 | 86 | 82 |
+| computing, within those | 3.4 | 5.6 | 13 | 0.4 | 0.2 |
+| **Warm commit, hottest table:** 11765, and 0 never ended | 238 | 461 | 1077 | | |
+| behind its caller's last | 0 | 0 | 555 | 5.5 | 52 |
+| behind its process | 1.1 | 1.9 | 7.9 | 0.5 | 0 |
+| upload | 0 | 0 | 0 | 0.1 | 0 |
+| commit or plan | 233 | 428 | 809 | 94 | 48 |
+| computing, within those | 0.6 | 0.8 | 2.2 | 0.2 | 0.1 |
+| **Warm commit, other tables:** 7724, and 0 never ended | 246 | 592 | 1314 | | |
+| behind its caller's last | 0 | 0 | 703 | 6.2 | 48 |
+| behind its process | 1.1 | 1.9 | 7.6 | 0.4 | 0 |
+| commit or plan | 238 | 541 | 1084 | 93 | 52 |
+| computing, within those | 0.6 | 0.9 | 2.3 | 0.2 | 0.1 |
+| **Warm read:** 22380, and 0 never ended | 158 | 326 | 755 | | |
+| behind its process | 1.1 | 1.8 | 6.8 | 0.7 | 0.1 |
+| open | 144 | 298 | 657 | 91 | 82 |
+| commit or plan | 6.4 | 39 | 162 | 8.6 | 17 |
+| computing, within those | 1.6 | 3.2 | 7.9 | 1.1 | 0.3 |
+
+Which commits were the slowest.
+
+| Commits | % of all | % of the slowest 1% |
+|---|---|---|
+| First commit to a table | 64 | 21 |
+| Transaction | 10 | 74 |
+| Warm commit, hottest table | 16 | 1.9 |
+| Warm commit, other tables | 10 | 3.1 |
+| To the hottest table | 30 | 59 |
+| Due in the start | 19 | 1.2 |
+| Due in second 21 | 3.9 | 45 |
+| Due in second 22 | 4.1 | 45 |
+| Due in second 23 | 4.0 | 7.3 |
+| From machine 37 | 3.1 | 5.1 |
+| From machine 35 | 3.1 | 4.5 |
+| From machine 13 | 3.1 | 4.4 |
+
+The processes until 26 s, in cores.
+
+| Role | Processes | Computing | In the kernel | Waiting for a core | The busiest process | MB/s to disk | µs for a commit |
+|---|---|---|---|---|---|---|---|
+| analysts | 128 | 8.3 | 2.4 | 1.4 | 0.1 | 1.2 | 3656 |
+| observer | 1 | 0 | 0 | 0 | 0 | 0 | 7.3 |
+| relays | 12 | 12 | 6.4 | 7.3 | 2.2 | 0.1 | 6439 |
+| store | 52 | 19 | 18 | 34 | 1.0 | 598 | 12730 |
+| subscribers | 128 | 2.5 | 0.7 | 0.4 | 0.3 | 0.5 | 1103 |
+| upkeep | 8 | 2.2 | 0.7 | 1.3 | 0.6 | 0 | 1013 |
+| writers | 128 | 7.7 | 2.1 | 1.4 | 0.1 | 0.6 | 3360 |
+
+The machines until 26 s: each kind, with its least idle and those that took in and sent the most. The first six columns are % of the cores.
+
+| Machines of | Computing | In the kernel | Other programs | Taken by the host | Idle, for the disk | Idle | MB/s in | Out | Packets a ms | % sent again | MB/s to disk | % disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| **relays:** the mean of 12 | 13 | 6.7 | 16 | 12 | 0 | 52 | 18 | 49 | 38 | 0 | 0.8 | 2.5 |
+| machine 5 | 12 | 7.4 | 8.3 | 44 | 0 | 28 | 17 | 46 | 34 | 0.2 | 0.1 | 0.1 |
+| machine 4 | 19 | 8.0 | 21 | 3.7 | 0 | 48 | 49 | 108 | 53 | 0 | 0.1 | 0 |
+| **store:** the mean of 52 | 9.1 | 8.8 | 26 | 5.4 | 1.5 | 49 | 22 | 24 | 23 | 0 | 13 | 14 |
+| machine 86 | 8.1 | 9.0 | 16 | 38 | 2.3 | 26 | 22 | 22 | 20 | 0 | 12 | 30 |
+| machine 85 | 9.4 | 8.9 | 25 | 1.3 | 1.5 | 54 | 33 | 37 | 26 | 0 | 13 | 12 |
+| **writers:** the mean of 32 | 8.0 | 2.3 | 7.5 | 6.4 | 0 | 76 | 20 | 20 | 11 | 0 | 0.6 | 0.1 |
+| machine 27 | 13 | 5.4 | 3.4 | 51 | 0 | 27 | 36 | 36 | 13 | 0.2 | 0.1 | 0.1 |
+| machine 31 | 15 | 3.7 | 11 | 4.6 | 0 | 66 | 53 | 53 | 17 | 0 | 0.1 | 0 |
+
+The requests to the store, copies included: 46379 for each second of load.
+
+| Role | Request | A second | Mean ms | MB/s | Failed a second |
+|---|---|---|---|---|---|
+| analysts | get lake/labels | 1995 | 35 | 0.7 | 0 |
+| analysts | get lake/relays | 749 | 37 | 0.7 | 3.6 |
+| analysts | get lake/rosters | 1131 | 36 | 1.1 | 0 |
+| relays | get lake/checkpoints | 2.1 | 133 | 5.5 | 1.0 |
+| relays | get lake/end | 112 | 39 | 0 | 0.1 |
+| relays | get lake/end, for readers | 366 | 40 | 0 | 0.3 |
+| relays | get lake/ends | 335 | 34 | 0 | 0 |
+| relays | get lake/ends, for readers | 1163 | 35 | 0 | 0 |
+| relays | get lake/floor | 104 | 32 | 0 | 0 |
+| relays | get lake/floor, for readers | 343 | 33 | 0 | 0 |
+| relays | get lake/log | 934 | 33 | 0.8 | 0 |
+| relays | get lake/log, for readers | 2999 | 37 | 3.2 | 0 |
+| relays | get lake/probes | 207 | 35 | 0 | 0 |
+| relays | get tables/checkpoints, for readers | 302 | 39 | 11 | 1.6 |
+| relays | get tables/end | 886 | 39 | 0 | 0 |
+| relays | get tables/end, for readers | 748 | 36 | 0 | 0 |
+| relays | get tables/ends | 947 | 37 | 0 | 0 |
+| relays | get tables/ends, for readers | 875 | 36 | 0 | 0 |
+| relays | get tables/floor | 1138 | 35 | 0 | 0 |
+| relays | get tables/floor, for readers | 914 | 34 | 0 | 0 |
+| relays | get tables/hint | 416 | 38 | 0 | 0 |
+| relays | get tables/hint, for readers | 213 | 38 | 0 | 0 |
+| relays | get tables/inbox | 155 | 39 | 0 | 0 |
+| relays | get tables/log | 8413 | 38 | 14 | 0 |
+| relays | get tables/log, for readers | 6029 | 37 | 1.6 | 0 |
+| relays | put lake/log | 109 | 56 | 0.2 | 0 |
+| relays | put tables/checkpoints | 55 | 60 | 1.2 | 0 |
+| relays | put tables/end | 102 | 60 | 0 | 0 |
+| relays | put tables/ends | 1145 | 61 | 0.1 | 0 |
+| relays | put tables/log | 5042 | 66 | 228 | 0 |
+| relays | put tables/packs | 50 | 97 | 24 | 0 |
+| relays | voucher tables/end | 390 | 39 | 0 | 0 |
+| relays | voucher tables/end, for readers | 257 | 36 | 0 | 0 |
+| relays | voucher tables/permits | 739 | 63 | 0 | 0 |
+| subscribers | get tables/data | 28 | 107 | 53 | 0.1 |
+| subscribers | get tables/log | 107 | 62 | 50 | 0.8 |
+| subscribers | get tables/packs | 426 | 77 | 156 | 79 |
+| upkeep | get lake/checkpoints | 0.9 | 169 | 2.1 | 0.4 |
+| upkeep | get lake/log | 267 | 32 | 0.4 | 0 |
+| upkeep | get tables/end | 183 | 38 | 0 | 0 |
+| upkeep | get tables/ends | 371 | 37 | 0 | 0 |
+| upkeep | get tables/floor | 232 | 35 | 0 | 0 |
+| upkeep | get tables/hint | 184 | 38 | 0.1 | 0 |
+| upkeep | get tables/log | 2927 | 44 | 48 | 2.0 |
+| upkeep | get tables/packs | 443 | 54 | 19 | 0.6 |
+| upkeep | put tables/data | 11 | 160 | 23 | 0 |
+| writers | get lake/labels | 469 | 41 | 0 | 0 |
+| writers | get lake/relays | 338 | 41 | 0.3 | 1.1 |
+| writers | get lake/rosters | 483 | 41 | 0.5 | 0 |
+| writers | put tables/data | 2.8 | 216 | 15 | 0 |
+
+## `074dd4df`: `fleet duration_s=25 history.commits=50000 drain_s=10 commit.relays=12 commit.relay_machines=12 store.machines=54`; machines: 98
+
+The course of the run. Rates are for a second, and waits in ms.
+
+| From, s | Commits due | Saved | p50 | p99 | Reads due | Answered | p50 | p99 |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 9990 | 3841 | 3041 | 21578 | 12030 | 4884 | 2230 | never |
+| 3 | 10006 | 4295 | 9131 | never | 11937 | 6582 | 4532 | never |
+| 6 | 10032 | 3604 | 19220 | never | 12033 | 5544 | 9296 | never |
+| 9 | 10031 | 2721 | never | never | 11955 | 3167 | 10754 | never |
+| 12 | 9378 | 2681 | never | never | 12020 | 4936 | 13581 | never |
+| 15 | 10620 | 1974 | never | never | 11957 | 5754 | 14645 | never |
+| 18 | 9965 | 2149 | never | never | 12009 | 5577 | 14923 | never |
+| 21 | 10001 | 2212 | never | never | 12007 | 5005 | never | never |
+| 24 | 3340 | 2459 | never | never | 4036 | 5287 | never | never |
+| 27 | 0 | 3158 |  |  | 0 | 6266 |  |  |
+| 30 | 0 | 3227 |  |  | 0 | 6533 |  |  |
+| 33 | 0 | 2255 |  |  | 0 | 2887 |  |  |
+
+When machines had saved all the commits of a phase, in seconds.
+
+| Phase | The last was due | Half | 90% | The last | Which machine |
+|---|---|---|---|---|---|
+| The start | 5 | never | never | never | 17 |
+| The rest | 25 | never | never | never | 16 |
+
+The phases of the calls that ended, in ms.
+
+| Call and phase | p50 | p90 | p99 | % of all | % of the slowest 1% |
+|---|---|---|---|---|---|
+| **First commit to a table:** 160314, and 81442 never ended | never | never | never | | |
+| behind its caller's last | 2810 | 17739 | 23996 | 64 | 60 |
+| open | 563 | 3947 | 10004 | 15 | 18 |
+| commit or plan | 1089 | 4443 | 12216 | 20 | 22 |
+| **First read:** 225556, and 79937 never ended | 10384 | never | never | | |
+| behind its caller's last | 2075 | 10691 | 16814 | 60 | 66 |
+| open | 1577 | 5196 | 9907 | 36 | 28 |
+| commit or plan | 24 | 645 | 3999 | 4.0 | 5.9 |
+| **Transaction:** 24725, and 16406 never ended | never | never | never | | |
+| behind its caller's last | 2009 | 14261 | 21774 | 34 | 30 |
+| open | 1479 | 6007 | 12680 | 18 | 19 |
+| commit or plan | 6162 | 12373 | 20585 | 49 | 51 |
+| **Warm commit, hottest table:** 39292, and 30081 never ended | never | never | never | | |
+| behind its caller's last | 8276 | 17347 | 23343 | 58 | 52 |
+| commit or plan | 5026 | 12286 | 21840 | 42 | 48 |
+| **Warm commit, other tables:** 25759, and 18431 never ended | never | never | never | | |
+| behind its caller's last | 11797 | 20530 | 24923 | 87 | 94 |
+| commit or plan | 1168 | 3681 | 7649 | 13 | 6.0 |
+| **Warm read:** 74397, and 32751 never ended | 14529 | never | never | | |
+| behind its caller's last | 5004 | 11965 | 17287 | 70 | 74 |
+| open | 1620 | 4768 | 9359 | 27 | 22 |
+| commit or plan | 47 | 662 | 3103 | 3.2 | 3.8 |
+
+Which commits were the slowest.
+
+| Commits | % of all | % of the slowest 1% |
+|---|---|---|
+| First commit to a table | 64 | 56 |
+| Transaction | 9.9 | 11 |
+| Warm commit, hottest table | 16 | 21 |
+| Warm commit, other tables | 10 | 13 |
+| To the hottest table | 30 | 33 |
+| Due in the start | 19 | 0.4 |
+| Due in second 15 | 4.7 | 7.1 |
+| Due in second 24 | 4.0 | 6.8 |
+| Due in second 22 | 4.0 | 6.8 |
+| From machine 25 | 3.1 | 3.4 |
+| From machine 31 | 3.1 | 3.3 |
+| From machine 22 | 3.1 | 3.2 |
+
+The processes until 35 s, in cores.
+
+| Role | Processes | Computing | In the kernel | Waiting for a core | The busiest process | MB/s to disk | µs for a commit |
+|---|---|---|---|---|---|---|---|
+| analysts | 128 | 31 | 13 | 8.2 | 0.5 | 2.3 | 15079 |
+| observer | 1 | 0 | 0 | 0 | 0 | 0 | 16 |
+| relays | 12 | 22 | 9.9 | 17 | 3.3 | 0.1 | 10646 |
+| store | 54 | 19 | 20 | 42 | 1.1 | 536 | 12980 |
+| subscribers | 128 | 1.9 | 1.1 | 1.8 | 0.3 | 0.3 | 1019 |
+| upkeep | 8 | 2.1 | 1.1 | 3.0 | 0.6 | 0 | 1080 |
+| writers | 128 | 15 | 6.8 | 7.2 | 0.3 | 0.6 | 7378 |
+
+The machines until 35 s: each kind, with its least idle and those that took in and sent the most. The first six columns are % of the cores.
+
+| Machines of | Computing | In the kernel | Other programs | Taken by the host | Idle, for the disk | Idle | MB/s in | Out | Packets a ms | % sent again | MB/s to disk | % disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| **relays:** the mean of 12 | 23 | 10 | 19 | 14 | 0.1 | 35 | 25 | 82 | 64 | 1.3 | 0.2 | 1.1 |
+| machine 8 | 22 | 11 | 15 | 32 | 0.1 | 21 | 19 | 56 | 63 | 2.6 | 0.2 | 1.3 |
+| machine 2 | 25 | 12 | 23 | 0.5 | 0 | 40 | 48 | 55 | 104 | 2.4 | 0.2 | 0.6 |
+| machine 9 | 31 | 11 | 23 | 1.2 | 0.1 | 34 | 30 | 112 | 74 | 0.9 | 0.2 | 1.2 |
+| **store:** the mean of 54 | 8.6 | 9.2 | 28 | 7.5 | 1.5 | 46 | 17 | 22 | 27 | 0.1 | 11 | 13 |
+| machine 78 | 14 | 14 | 41 | 7.3 | 1.7 | 23 | 11 | 15 | 17 | 1.4 | 9.8 | 23 |
+| machine 68 | 9.2 | 9.2 | 31 | 4.5 | 1.4 | 45 | 22 | 25 | 27 | 0.1 | 12 | 12 |
+| machine 83 | 10.0 | 10 | 31 | 0.7 | 1.7 | 47 | 19 | 31 | 31 | 0 | 13 | 11 |
+| **writers:** the mean of 32 | 20 | 8.8 | 14 | 7.6 | 0.1 | 50 | 37 | 37 | 25 | 1.7 | 0.2 | 1.1 |
+| machine 25 | 25 | 15 | 0 | 49 | 0.1 | 11 | 45 | 45 | 29 | 2.0 | 0.2 | 2.2 |
+| machine 27 | 23 | 10 | 16 | 2.6 | 0 | 49 | 56 | 56 | 28 | 1.5 | 0.2 | 0.5 |
+
+The requests to the store, copies included: 94592 for each second of load.
+
+| Role | Request | A second | Mean ms | MB/s | Failed a second |
+|---|---|---|---|---|---|
+| analysts | get lake/checkpoints | 40 | 64 | 6.8 | 2.5 |
+| analysts | get lake/end | 198 | 48 | 0 | 9.2 |
+| analysts | get lake/ends | 329 | 62 | 0 | 0 |
+| analysts | get lake/floor | 278 | 41 | 0.2 | 0 |
+| analysts | get lake/labels | 3113 | 149 | 0.3 | 141 |
+| analysts | get lake/log | 5186 | 65 | 10 | 0 |
+| analysts | get lake/permits | 5378 | 60 | 0.1 | 0 |
+| analysts | get lake/relays | 3034 | 130 | 1.8 | 1161 |
+| analysts | get lake/rosters | 6855 | 99 | 6.5 | 65 |
+| analysts | get tables/checkpoints | 1698 | 82 | 121 | 22 |
+| analysts | get tables/ends | 423 | 61 | 0 | 0 |
+| analysts | get tables/floor | 282 | 55 | 0 | 0 |
+| analysts | get tables/hint | 193 | 65 | 12 | 13 |
+| analysts | get tables/log | 2577 | 74 | 32 | 0 |
+| relays | get lake/checkpoints | 2.1 | 208 | 5.2 | 1.0 |
+| relays | get lake/ends, for readers | 316 | 74 | 0 | 0.6 |
+| relays | get lake/log | 1406 | 70 | 2.7 | 0.6 |
+| relays | get lake/log, for readers | 1057 | 88 | 1.7 | 2.3 |
+| relays | get tables/checkpoints, for readers | 302 | 121 | 15 | 11 |
+| relays | get tables/end | 1655 | 133 | 0.1 | 1.7 |
+| relays | get tables/end, for readers | 1906 | 113 | 0.1 | 3.7 |
+| relays | get tables/ends | 2276 | 119 | 0 | 3.1 |
+| relays | get tables/ends, for readers | 3117 | 98 | 0.1 | 5.4 |
+| relays | get tables/floor | 1677 | 106 | 0 | 1.7 |
+| relays | get tables/floor, for readers | 2190 | 90 | 0 | 3.4 |
+| relays | get tables/hint | 560 | 136 | 0 | 0.8 |
+| relays | get tables/hint, for readers | 558 | 129 | 0 | 1.2 |
+| relays | get tables/inbox | 304 | 116 | 0.2 | 0.7 |
+| relays | get tables/log | 11213 | 126 | 19 | 17 |
+| relays | get tables/log, for readers | 13305 | 119 | 44 | 37 |
+| relays | get tables/packs, for readers | 42 | 260 | 15 | 14 |
+| relays | put tables/checkpoints | 47 | 116 | 1.0 | 0.1 |
+| relays | put tables/ends | 1459 | 116 | 0.1 | 1.8 |
+| relays | put tables/log | 2857 | 141 | 113 | 3.1 |
+| relays | put tables/packs | 59 | 426 | 31 | 0.7 |
+| relays | voucher tables/end | 462 | 137 | 0 | 0.6 |
+| relays | voucher tables/end, for readers | 581 | 127 | 0 | 1.2 |
+| relays | voucher tables/permits | 955 | 150 | 0 | 0.8 |
+| subscribers | get lake/rosters | 211 | 55 | 0.2 | 0 |
+| subscribers | get tables/data | 15 | 155 | 27 | 0.2 |
+| subscribers | get tables/log | 225 | 68 | 26 | 0.5 |
+| subscribers | get tables/packs | 910 | 63 | 113 | 14 |
+| upkeep | get lake/checkpoints | 0.7 | 153 | 1.9 | 0.4 |
+| upkeep | get lake/log | 905 | 48 | 1.9 | 0 |
+| upkeep | get tables/end | 213 | 56 | 0 | 0 |
+| upkeep | get tables/ends | 486 | 53 | 0 | 0 |
+| upkeep | get tables/floor | 264 | 48 | 0 | 0 |
+| upkeep | get tables/log | 1722 | 70 | 38 | 4.4 |
+| upkeep | get tables/packs | 107 | 329 | 25 | 7.5 |
+| upkeep | put tables/data | 19 | 296 | 25 | 0 |
+| writers | get lake/labels | 1457 | 104 | 0 | 39 |
+| writers | get lake/permits | 2833 | 59 | 0.1 | 0 |
+| writers | get lake/relays | 1141 | 86 | 0.7 | 414 |
+| writers | get lake/rosters | 3074 | 79 | 3.0 | 2.1 |
+| writers | get tables/checkpoints | 7.8 | 96 | 1.5 | 2.4 |
+| writers | get tables/hint | 39 | 64 | 3.3 | 3.0 |
+| writers | get tables/log | 554 | 71 | 8.3 | 0 |
+| writers | put tables/data | 4.8 | 359 | 27 | 0 |
+
+## `074dd4df`: `fleet duration_s=300 history.commits=50000 drain_s=10 commit.relays=12 commit.relay_machines=12 store.machines=52 streams.writers=6000 streams.rate=4000 analysts.people=12000 analysts.rate=4800`; machines: 96
+
+The course of the run. Rates are for a second, and waits in ms.
+
+| From, s | Commits due | Saved | p50 | p99 | Reads due | Answered | p50 | p99 |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 3966 | 3925 | 299 | 1800 | 4798 | 4739 | 185 | 1479 |
+| 25 | 4033 | 3955 | 267 | 1489 | 4806 | 4750 | 162 | 931 |
+| 50 | 3966 | 4044 | 312 | 1567 | 4808 | 4882 | 169 | 1059 |
+| 75 | 4025 | 4030 | 278 | 1996 | 4805 | 4822 | 155 | 1453 |
+| 100 | 3972 | 3969 | 265 | 1169 | 4797 | 4794 | 155 | 918 |
+| 125 | 4024 | 4000 | 273 | 1372 | 4797 | 4770 | 160 | 1172 |
+| 150 | 3968 | 3930 | 267 | 2015 | 4794 | 4613 | 163 | 2944 |
+| 175 | 4029 | 3057 | 2718 | 28291 | 4800 | 4852 | 756 | 5184 |
+| 200 | 3972 | 2532 | 16933 | 62100 | 4808 | 4628 | 585 | never |
+| 225 | 4026 | 2623 | 39113 | 64666 | 4798 | 4501 | 1781 | never |
+| 250 | 3975 | 1347 | 38214 | never | 4802 | 4861 | 465 | 5509 |
+| 275 | 4028 | 4359 | never | never | 4794 | 4589 | 1742 | never |
+| 300 | 0 | 2155 |  |  | 0 | 411 |  |  |
+
+When machines had saved all the commits of a phase, in seconds.
+
+| Phase | The last was due | Half | 90% | The last | Which machine |
+|---|---|---|---|---|---|
+| The start | 5 | 5.54 | 5.66 | 5.76 | 20 |
+| The rest | 300 | never | never | never | 29 |
+
+The phases of the calls that ended, in ms.
+
+| Call and phase | p50 | p90 | p99 | % of all | % of the slowest 1% |
+|---|---|---|---|---|---|
+| **First commit to a table:** 642610, and 51035 never ended | 437 | 49642 | never | | |
+| behind its caller's last | 0 | 33120 | 53530 | 93 | 98 |
+| open | 84 | 358 | 1442 | 2.1 | 0.6 |
+| commit or plan | 191 | 770 | 3522 | 4.8 | 1.2 |
+| **First read:** 673333, and 4822 never ended | 219 | 1693 | 7331 | | |
+| behind its caller's last | 0 | 0 | 3287 | 20 | 54 |
+| behind its process | 1.2 | 2.6 | 14 | 0.3 | 0 |
+| open | 187 | 1076 | 3840 | 74 | 43 |
+| commit or plan | 5.4 | 68 | 457 | 5.4 | 2.1 |
+| computing, within those | 1.6 | 5.0 | 18 | 0.4 | 0.1 |
+| **Transaction:** 119846, and 11168 never ended | 1177 | 59492 | never | | |
+| behind its caller's last | 0 | 32652 | 53194 | 74 | 86 |
+| open | 134 | 654 | 2124 | 2.8 | 1.0 |
+| commit or plan | 733 | 6490 | 18779 | 24 | 13 |
+| **Warm commit, hottest table:** 225799, and 21023 never ended | 585 | 57145 | never | | |
+| behind its caller's last | 0 | 33465 | 54054 | 85 | 96 |
+| commit or plan | 467 | 3056 | 13584 | 15 | 4.3 |
+| **Warm commit, other tables:** 211347, and 18203 never ended | 537 | 53081 | never | | |
+| behind its caller's last | 0 | 34518 | 54508 | 93 | 98 |
+| commit or plan | 363 | 1254 | 3167 | 6.6 | 1.6 |
+| **Warm read:** 766833, and 5053 never ended | 351 | 2456 | 7901 | | |
+| behind its caller's last | 0 | 4.4 | 3740 | 18 | 56 |
+| behind its process | 1.1 | 1.9 | 15 | 0.2 | 0 |
+| open | 303 | 1810 | 4101 | 77 | 42 |
+| commit or plan | 8.3 | 99 | 531 | 4.8 | 2.0 |
+| computing, within those | 2.2 | 7.9 | 26 | 0.4 | 0.1 |
+
+Which commits were the slowest.
+
+| Commits | % of all | % of the slowest 1% |
+|---|---|---|
+| First commit to a table | 54 | 50 |
+| Transaction | 10.0 | 11 |
+| Warm commit, hottest table | 19 | 21 |
+| Warm commit, other tables | 18 | 18 |
+| To the hottest table | 30 | 32 |
+| Due in the start | 1.6 | 0 |
+| Due in second 295 | 0.4 | 4.4 |
+| Due in second 299 | 0.3 | 3.8 |
+| Due in second 298 | 0.3 | 3.8 |
+| From machine 29 | 3.1 | 4.3 |
+| From machine 13 | 3.1 | 3.7 |
+| From machine 30 | 3.1 | 3.3 |
+
+The processes until 310 s, in cores.
+
+| Role | Processes | Computing | In the kernel | Waiting for a core | The busiest process | MB/s to disk | µs for a commit |
+|---|---|---|---|---|---|---|---|
+| analysts | 128 | 16 | 3.9 | 3.1 | 0.2 | 1.6 | 5609 |
+| observer | 1 | 0 | 0 | 0 | 0 | 0 | 6.3 |
+| relays | 12 | 21 | 6.1 | 9.5 | 2.9 | 0.1 | 7541 |
+| store | 52 | 19 | 19 | 41 | 1.1 | 957 | 10766 |
+| subscribers | 128 | 2.9 | 0.8 | 1.0 | 0.3 | 0.5 | 1043 |
+| upkeep | 8 | 6.2 | 1.9 | 4.0 | 1.2 | 0 | 2286 |
+| writers | 128 | 9.0 | 2.4 | 2.6 | 0.1 | 0.7 | 3204 |
+
+The machines until 310 s: each kind, with its least idle and those that took in and sent the most. The first six columns are % of the cores.
+
+| Machines of | Computing | In the kernel | Other programs | Taken by the host | Idle, for the disk | Idle | MB/s in | Out | Packets a ms | % sent again | MB/s to disk | % disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| **relays:** the mean of 12 | 21 | 6.4 | 17 | 6.3 | 0 | 49 | 32 | 87 | 41 | 0.1 | 0 | 0 |
+| machine 9 | 29 | 7.3 | 19 | 3.0 | 0 | 42 | 35 | 93 | 56 | 0.2 | 0 | 0 |
+| machine 4 | 26 | 7.0 | 17 | 8.1 | 0 | 42 | 51 | 91 | 48 | 0.1 | 0 | 0 |
+| machine 11 | 29 | 6.9 | 20 | 2.3 | 0 | 42 | 48 | 106 | 47 | 0.1 | 0 | 0 |
+| **store:** the mean of 52 | 9.1 | 9.2 | 27 | 5.4 | 1.7 | 48 | 32 | 38 | 23 | 0 | 20 | 16 |
+| machine 71 | 6.7 | 9.4 | 11 | 49 | 2.4 | 21 | 23 | 33 | 16 | 0.1 | 18 | 36 |
+| machine 54 | 9.6 | 9.4 | 29 | 2.7 | 1.7 | 47 | 39 | 45 | 25 | 0 | 19 | 15 |
+| **writers:** the mean of 32 | 14 | 3.6 | 8.7 | 5.0 | 0 | 69 | 40 | 40 | 15 | 0.1 | 0 | 0 |
+| machine 29 | 25 | 9.4 | 0.3 | 46 | 0 | 20 | 62 | 62 | 18 | 0.3 | 0 | 0.1 |
+| machine 32 | 26 | 6.7 | 13 | 3.1 | 0 | 51 | 83 | 83 | 23 | 0.1 | 0 | 0 |
+
+The requests to the store, copies included: 45622 for each second of load.
+
+| Role | Request | A second | Mean ms | MB/s | Failed a second |
+|---|---|---|---|---|---|
+| analysts | get lake/labels | 628 | 49 | 0.1 | 0 |
+| analysts | get lake/relays | 561 | 49 | 0.5 | 4.0 |
+| analysts | get lake/rosters | 1582 | 43 | 1.5 | 0 |
+| analysts | get tables/checkpoints | 388 | 106 | 56 | 18 |
+| relays | get lake/checkpoints | 0.8 | 276 | 1.4 | 0.4 |
+| relays | get lake/end, for readers | 98 | 67 | 0 | 0.1 |
+| relays | get lake/ends, for readers | 220 | 51 | 0 | 0.1 |
+| relays | get lake/log | 458 | 60 | 0.9 | 0.3 |
+| relays | get lake/log, for readers | 948 | 54 | 1.5 | 0.2 |
+| relays | get lake/probes | 134 | 52 | 0 | 0 |
+| relays | get tables/checkpoints | 19 | 79 | 1.8 | 0.9 |
+| relays | get tables/checkpoints, for readers | 469 | 132 | 93 | 44 |
+| relays | get tables/end | 1259 | 57 | 0 | 0.2 |
+| relays | get tables/end, for readers | 852 | 54 | 0 | 0.1 |
+| relays | get tables/ends | 1074 | 58 | 0 | 0.2 |
+| relays | get tables/ends, for readers | 1417 | 53 | 0 | 0.3 |
+| relays | get tables/floor | 603 | 52 | 0 | 0.1 |
+| relays | get tables/floor, for readers | 857 | 50 | 0 | 0.1 |
+| relays | get tables/hint | 207 | 57 | 0 | 0 |
+| relays | get tables/hint, for readers | 143 | 56 | 0 | 0 |
+| relays | get tables/inbox | 232 | 51 | 4.8 | 0.2 |
+| relays | get tables/log | 8453 | 58 | 16 | 2.0 |
+| relays | get tables/log, for readers | 7575 | 59 | 18 | 2.8 |
+| relays | get tables/packs, for readers | 9.3 | 163 | 3.3 | 3.0 |
+| relays | put tables/checkpoints | 116 | 72 | 6.0 | 0 |
+| relays | put tables/end | 363 | 68 | 0 | 0 |
+| relays | put tables/ends | 1322 | 70 | 0.1 | 0.1 |
+| relays | put tables/hint | 134 | 69 | 1.3 | 0 |
+| relays | put tables/inbox | 9.8 | 113 | 4.7 | 0 |
+| relays | put tables/log | 4672 | 75 | 181 | 0.6 |
+| relays | put tables/packs | 67 | 155 | 33 | 0.2 |
+| relays | voucher tables/end | 275 | 56 | 0 | 0 |
+| relays | voucher tables/end, for readers | 293 | 56 | 0 | 0.1 |
+| relays | voucher tables/permits | 591 | 82 | 0 | 0.1 |
+| subscribers | get lake/rosters | 112 | 44 | 0.1 | 0 |
+| subscribers | get tables/data | 28 | 113 | 52 | 0.3 |
+| subscribers | get tables/log | 334 | 57 | 39 | 0.9 |
+| subscribers | get tables/packs | 792 | 74 | 182 | 76 |
+| upkeep | get lake/log | 396 | 52 | 0.9 | 0 |
+| upkeep | get tables/checkpoints | 20 | 66 | 2.8 | 1.4 |
+| upkeep | get tables/data | 81 | 113 | 51 | 3.2 |
+| upkeep | get tables/end | 225 | 48 | 0 | 0 |
+| upkeep | get tables/ends | 509 | 48 | 0 | 0 |
+| upkeep | get tables/floor | 291 | 45 | 0 | 0 |
+| upkeep | get tables/hint | 202 | 46 | 0.1 | 0.1 |
+| upkeep | get tables/log | 4161 | 55 | 81 | 6.4 |
+| upkeep | get tables/packs | 91 | 217 | 24 | 7.0 |
+| upkeep | put tables/data | 112 | 111 | 97 | 0 |
+| writers | get lake/labels | 309 | 50 | 0 | 0 |
+| writers | get lake/relays | 221 | 50 | 0.2 | 1.4 |
+| writers | get lake/rosters | 816 | 46 | 0.8 | 0 |
+| writers | put tables/data | 3.8 | 234 | 21 | 0 |
+
+## `074dd4df`, which loses a zone at 305 s: `fleet-zone duration_s=335 history.commits=50000 drain_s=10 commit.relays=12 commit.relay_machines=12 store.machines=51 streams.writers=4500 streams.rate=3000 analysts.people=9000 analysts.rate=3600`; machines: 95
+
+The course of the run. Rates are for a second, and waits in ms.
+
+| From, s | Commits due | Saved | p50 | p99 | Reads due | Answered | p50 | p99 |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 3005 | 2966 | 272 | 1631 | 3602 | 3573 | 137 | 904 |
+| 28 | 3004 | 3024 | 242 | 1061 | 3603 | 3619 | 124 | 920 |
+| 56 | 3005 | 2995 | 207 | 964 | 3601 | 3598 | 111 | 675 |
+| 84 | 3000 | 3006 | 198 | 984 | 3602 | 3604 | 109 | 734 |
+| 112 | 3000 | 2998 | 178 | 730 | 3605 | 3601 | 98 | 628 |
+| 140 | 2997 | 3003 | 201 | 1069 | 3598 | 3604 | 106 | 599 |
+| 168 | 2999 | 2998 | 200 | 1027 | 3603 | 3597 | 109 | 935 |
+| 196 | 3003 | 2980 | 246 | 1201 | 3601 | 3597 | 131 | 1052 |
+| 224 | 3004 | 3017 | 241 | 1213 | 3610 | 3617 | 125 | 931 |
+| 252 | 3000 | 2990 | 268 | 1371 | 3600 | 3579 | 144 | 995 |
+| 280 | 2885 | 2823 | 308 | 3593 | 3482 | 3407 | 189 | 2981 |
+| 308 | 1983 | 2086 | 465 | 4260 | 2390 | 2502 | 268 | 2242 |
+| 336 | 0 | 0 |  |  | 0 | 0.1 |  |  |
+
+When machines had saved all the commits of a phase, in seconds.
+
+| Phase | The last was due | Half | 90% | The last | Which machine |
+|---|---|---|---|---|---|
+| The start | 5 | 6.98 | 7.43 | 8.28 | 35 |
+| The rest | 335 | 335.82 | 335.96 | 336.03 | 40 |
+
+The phases of the calls that ended, in ms.
+
+| Call and phase | p50 | p90 | p99 | % of all | % of the slowest 1% |
+|---|---|---|---|---|---|
+| **First commit to a table:** 522166, and 0 never ended | 193 | 506 | 1434 | | |
+| behind its caller's last | 0 | 0 | 386 | 5.5 | 42 |
+| behind its process | 1.2 | 2.0 | 11 | 0.6 | 0 |
+| open | 60 | 164 | 571 | 34 | 24 |
+| upload | 0 | 0 | 0 | 0.1 | 0.2 |
+| commit or plan | 120 | 324 | 819 | 60 | 34 |
+| computing, within those | 1.5 | 2.6 | 7.3 | 0.7 | 0.1 |
+| **First read:** 541297, and 4 never ended | 122 | 411 | 1050 | | |
+| behind its caller's last | 0 | 0 | 0 | 0.8 | 7.7 |
+| behind its process | 1.3 | 2.7 | 12 | 1.0 | 0.2 |
+| open | 110 | 379 | 976 | 91 | 88 |
+| commit or plan | 3.7 | 35 | 129 | 6.8 | 4.5 |
+| computing, within those | 1.6 | 4.1 | 11 | 1.1 | 0.3 |
+| **Transaction:** 97278, and 0 never ended | 534 | 1147 | 2846 | | |
+| behind its caller's last | 0 | 0 | 369 | 2.1 | 18 |
+| behind its process | 1.2 | 2.0 | 11 | 0.2 | 0 |
+| open | 88 | 319 | 742 | 22 | 21 |
+| commit or plan | 406 | 912 | 1866 | 76 | 61 |
+| computing, within those | 4.9 | 8.4 | 28 | 0.9 | 0.2 |
+| **Warm commit, hottest table:** 184460, and 0 never ended | 306 | 691 | 1855 | | |
+| behind its caller's last | 0 | 0 | 429 | 4.0 | 38 |
+| behind its process | 1.2 | 2.1 | 11 | 0.4 | 0 |
+| commit or plan | 303 | 668 | 1372 | 95 | 62 |
+| computing, within those | 1.0 | 1.3 | 4.6 | 0.3 | 0 |
+| **Warm commit, other tables:** 172876, and 0 never ended | 191 | 505 | 1513 | | |
+| behind its caller's last | 0 | 0 | 423 | 5.9 | 46 |
+| behind its process | 1.2 | 2.0 | 11 | 0.6 | 0 |
+| upload | 0 | 0 | 0 | 0.1 | 0 |
+| commit or plan | 188 | 480 | 1126 | 93 | 53 |
+| computing, within those | 1.0 | 1.3 | 4.7 | 0.4 | 0.1 |
+| **Warm read:** 631850, and 10 never ended | 126 | 487 | 1275 | | |
+| behind its caller's last | 0 | 0 | 0 | 1.0 | 8.0 |
+| behind its process | 1.2 | 1.9 | 10.0 | 0.7 | 0.1 |
+| open | 115 | 459 | 1130 | 93 | 88 |
+| commit or plan | 4.6 | 27 | 143 | 5.8 | 4.1 |
+| computing, within those | 1.8 | 4.1 | 12 | 1.1 | 0.2 |
+
+Which commits were the slowest.
+
+| Commits | % of all | % of the slowest 1% |
+|---|---|---|
+| First commit to a table | 53 | 37 |
+| Transaction | 10.0 | 29 |
+| Warm commit, hottest table | 19 | 20 |
+| Warm commit, other tables | 18 | 13 |
+| To the hottest table | 30 | 48 |
+| Due in the start | 1.5 | 3.6 |
+| Due in second 305 | 0.3 | 14 |
+| Due in second 307 | 0.2 | 12 |
+| Due in second 306 | 0.2 | 9.2 |
+| From machine 24 | 3.2 | 5.7 |
+| From machine 39 | 3.2 | 4.8 |
+| From machine 34 | 3.2 | 4.5 |
+
+The processes until 336 s, in cores.
+
+| Role | Processes | Computing | In the kernel | Waiting for a core | The busiest process | MB/s to disk | µs for a commit |
+|---|---|---|---|---|---|---|---|
+| analysts | 128 | 9.4 | 2.0 | 2.1 | 0.1 | 1.2 | 3931 |
+| observer | 1 | 0 | 0 | 0 | 0 | 0 | 9.6 |
+| relays | 12 | 14 | 5.4 | 5.3 | 2.3 | 0.1 | 6824 |
+| store | 51 | 17 | 17 | 32 | 1.0 | 796 | 11955 |
+| subscribers | 128 | 2.5 | 0.7 | 0.9 | 0.3 | 0.5 | 1094 |
+| upkeep | 8 | 5.6 | 1.5 | 4.3 | 1.3 | 0 | 2430 |
+| writers | 128 | 7.3 | 1.7 | 2.0 | 0.1 | 0.6 | 3096 |
+
+The machines until 336 s: each kind, with its least idle and those that took in and sent the most. The first six columns are % of the cores.
+
+| Machines of | Computing | In the kernel | Other programs | Taken by the host | Idle, for the disk | Idle | MB/s in | Out | Packets a ms | % sent again | MB/s to disk | % disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| **relays:** the mean of 12 | 15 | 5.7 | 16 | 4.4 | 0 | 59 | 20 | 56 | 33 | 0 | 0 | 0 |
+| machine 5 | 22 | 6.1 | 19 | 2.6 | 0 | 50 | 40 | 88 | 42 | 0 | 0 | 0 |
+| **store:** the mean of 51 | 8.6 | 8.5 | 24 | 5.6 | 1.8 | 52 | 26 | 28 | 20 | 0 | 17 | 16 |
+| machine 71 | 6.1 | 8.5 | 11 | 50 | 2.5 | 22 | 21 | 24 | 15 | 0.1 | 16 | 36 |
+| machine 61 | 11 | 9.6 | 28 | 0.8 | 1.8 | 48 | 37 | 39 | 23 | 0 | 16 | 15 |
+| **writers:** the mean of 32 | 9.7 | 2.3 | 6.9 | 7.4 | 0 | 74 | 24 | 24 | 10 | 0 | 0 | 0 |
+| machine 29 | 19 | 7.0 | 4.2 | 47 | 0 | 22 | 52 | 52 | 15 | 0.1 | 0 | 0 |
+| machine 27 | 19 | 4.0 | 11 | 0.7 | 0 | 65 | 62 | 62 | 19 | 0.1 | 0 | 0 |
+
+The requests to the store, copies included: 24310 for each second of load.
+
+| Role | Request | A second | Mean ms | MB/s | Failed a second |
+|---|---|---|---|---|---|
+| analysts | get lake/labels | 322 | 46 | 0 | 9.0 |
+| analysts | get lake/relays | 289 | 41 | 0.3 | 8.1 |
+| analysts | get lake/rosters | 718 | 44 | 0.7 | 18 |
+| relays | get lake/ends, for readers | 76 | 48 | 0 | 1.0 |
+| relays | get lake/log, for readers | 498 | 46 | 0.6 | 4.5 |
+| relays | get lake/probes | 98 | 44 | 0 | 1.0 |
+| relays | get tables/checkpoints, for readers | 242 | 53 | 16 | 8.5 |
+| relays | get tables/end | 699 | 46 | 0 | 8.4 |
+| relays | get tables/end, for readers | 415 | 46 | 0 | 5.0 |
+| relays | get tables/ends | 538 | 46 | 0 | 6.5 |
+| relays | get tables/ends, for readers | 611 | 46 | 0 | 8.0 |
+| relays | get tables/floor | 314 | 41 | 0 | 3.4 |
+| relays | get tables/floor, for readers | 357 | 39 | 0 | 5.3 |
+| relays | get tables/hint | 100 | 48 | 0 | 1.3 |
+| relays | get tables/hint, for readers | 62 | 49 | 0 | 1.0 |
+| relays | get tables/inbox | 96 | 36 | 0 | 1.2 |
+| relays | get tables/log | 4921 | 49 | 7.5 | 54 |
+| relays | get tables/log, for readers | 3815 | 51 | 4.2 | 51 |
+| relays | put tables/checkpoints | 71 | 63 | 3.4 | 0.7 |
+| relays | put tables/end | 215 | 58 | 0 | 2.4 |
+| relays | put tables/ends | 770 | 61 | 0.1 | 7.7 |
+| relays | put tables/hint | 86 | 62 | 0.6 | 0.8 |
+| relays | put tables/log | 3061 | 65 | 101 | 18 |
+| relays | put tables/packs | 2.1 | 107 | 1.1 | 0.1 |
+| relays | voucher tables/end | 176 | 46 | 0 | 1.7 |
+| relays | voucher tables/end, for readers | 165 | 49 | 0 | 1.9 |
+| relays | voucher tables/permits | 245 | 66 | 0 | 3.3 |
+| subscribers | get lake/rosters | 64 | 56 | 0.1 | 3.6 |
+| subscribers | get tables/data | 16 | 102 | 29 | 0.3 |
+| subscribers | get tables/log | 638 | 43 | 85 | 3.7 |
+| subscribers | get tables/packs | 63 | 68 | 23 | 19 |
+| upkeep | get lake/log | 138 | 42 | 0.2 | 3.0 |
+| upkeep | get tables/data | 47 | 74 | 27 | 2.1 |
+| upkeep | get tables/end | 148 | 46 | 0 | 2.4 |
+| upkeep | get tables/ends | 338 | 43 | 0 | 4.8 |
+| upkeep | get tables/floor | 196 | 42 | 0 | 2.6 |
+| upkeep | get tables/hint | 150 | 41 | 0 | 1.8 |
+| upkeep | get tables/log | 2553 | 45 | 50 | 29 |
+| upkeep | get tables/packs | 8.0 | 76 | 3.1 | 0.6 |
+| upkeep | put tables/data | 65 | 89 | 54 | 1.0 |
+| writers | get lake/labels | 172 | 48 | 0 | 4.5 |
+| writers | get lake/relays | 123 | 42 | 0.1 | 3.2 |
+| writers | get lake/rosters | 342 | 52 | 0.3 | 17 |
+| writers | put tables/data | 2.4 | 193 | 12 | 0.1 |
