@@ -2,7 +2,7 @@
 
 Each record names the builds that it measured. [Performance](../../docs/performance.md) has today's figures.
 
-- [after-the-work-on-speed.md](after-the-work-on-speed.md): seven workloads on 0.4.0 and after the work on speed, in turn.
+- [after-the-work-on-speed.md](after-the-work-on-speed.md): seven workloads, and appends from Java and Python, on 0.4.0 and after the work on speed, in turn.
 - [after-the-first-fixes.md](after-the-first-fixes.md): three workloads on 0.4.0 and on the first fixes to it, in turn.
 - [release-0.4.0.md](release-0.4.0.md): every timing of this release, in turn with the previous one.
 - [first-calls.md](first-calls.md): short runs of the main job before this release, with their floors and bills.

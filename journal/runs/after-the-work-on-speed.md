@@ -1,6 +1,6 @@
 # The benchmark after the work on speed
 
-These are three alternate rounds of `fa67e32f`, which is release 0.4.0, and `074dd4df`. No run was void, and none left a commit unsaved or refused one.
+These are three alternate rounds of `fa67e32f`, which is release 0.4.0, and `074dd4df`. No run with writers in Rust was void, and none left a commit unsaved or refused one. [One run of 0.4.0 through Java](#through-java-and-python) was void.
 
 ## What changed
 
@@ -124,3 +124,44 @@ Waits are in ms, and are p99s unless the heading says otherwise. The rate counts
 | `074dd4df` | 1 | 994 | 114 | 231 | 163 | 320 | 389 | 259 | 107 | 15.7 | 13.7 | 147 |
 | `074dd4df` | 2 | 993 | 113 | 225 | 157 | 311 | 385 | 271 | 110 | 15.6 | 14.9 | 111 |
 | `074dd4df` | 3 | 992 | 114 | 230 | 186 | 320 | 396 | 273 | 108 | 15.7 | 14.7 | 212 |
+
+## Through Java and Python
+
+The same two builds ran three more alternate rounds on a fresh machine of the same size, with the store on disk. The cores waited for their host for under 4 s in each round.
+The benchmark and both native libraries were built by one `cargo build --locked --release`, so Python's module did not have the wheel's profile. To shorten the build, DataFusion, `sqlparser` and `ledgerline-sql` had `opt-level=0` in both builds. These runs use no SQL.
+The jar came from `mvn --file jvm/pom.xml -pl java -am -Pdist -Dnative=$PWD/target/release -DskipTests package`, and Python's module was linked into a virtual environment as `make develop` does it.
+
+```sh
+export OPENBLAS_NUM_THREADS=1
+bench/series "storm-java --duration 12 --set drain_s=5 --set history.commits=20000"
+target/release/ledgerline-bench with-store --set store.listing_lag_ms=0 -- \
+    .venv/bin/python bench/peers/run.py commits --peers ledgerline --writers 100 --seconds 10 --drain 5
+```
+
+Three runs show no clear change in either. `overload-writers` was not timed.
+
+### `storm-java` for 12 s
+
+| Build | Round | Unsaved | Saved a second | Appends, p50 | p99 | Warm | First calls | Cores | PUT |
+|---|---|---|---|---|---|---|---|---|---|
+| `fa67e32f` | 1 | 0 | 298 | 56.5 | 190 | 103 | 279 | 3.6 | 161 |
+| `fa67e32f` | 2, **void** | 103 | 287 | 56.7 | never | never | never | 3.5 | 157 |
+| `fa67e32f` | 3 | 0 | 300 | 55.1 | 181 | 151 | 199 | 3.8 | 139 |
+| `074dd4df` | 1 | 0 | 295 | 55.0 | 158 | 146 | 201 | 3.3 | 156 |
+| `074dd4df` | 2 | 0 | 298 | 53.0 | 175 | 97 | 287 | 3.3 | 152 |
+| `074dd4df` | 3 | 0 | 298 | 54.6 | 203 | 99 | 281 | 3.8 | 152 |
+
+The void run had one wrong answer: "the process writers-20 did not finish". Its records were not kept, so it is not known whether the library, the JVM or the benchmark was at fault. Three sound runs do not show that the newer build is free of it.
+
+### 100 Python writers for 10 s
+
+No run had an error, and each table held as many rows as its acknowledged commits wrote.
+
+| Build | Round | Offered and acknowledged | Saved a second | p50 | p99 |
+|---|---|---|---|---|---|
+| `fa67e32f` | 1 | 3,029 | 300.5 | 53 | 104 |
+| `fa67e32f` | 2 | 2,985 | 296.5 | 52 | 101 |
+| `fa67e32f` | 3 | 3,019 | 300.1 | 52 | 106 |
+| `074dd4df` | 1 | 3,007 | 297.6 | 54 | 111 |
+| `074dd4df` | 2 | 2,998 | 298.3 | 52 | 102 |
+| `074dd4df` | 3 | 3,000 | 297.1 | 54 | 110 |
