@@ -92,8 +92,9 @@ The lake log's own additions are fields that it ignores, so it can still read th
 - **The simulation** passed 400 seeds that aim at them, and 250 more with carried files on the last build. It catches each of nine mutants, whose switches were all in one build. In its first 40 seeds it found a bug: a relay kept a table's last report while the same parts had verdicts, and `later` had counted as one. A reader then missed a saved transaction.
 - **A scenario of relays that come and go** found a call that took 8 s. A committer's own looks at its log kept restarting the time for which a request counted as held up, so it never sought that verdict.
 - **The black-box checks** ran on a build from before that mend, on a machine with five times as much work as cores. `check-openings` passed, with 759 writes that went ahead of parts. So did the first load of the outside check, [carried over](runs/outside-check.patch).
-- **Its second load has not passed.** One run had a needless refusal by a `MERGE`, which 0.4.0 gives too, in a folder. In the next, a relay took over 20 s to drain while nothing in the lake moved, and one comparison was undecided. The full machine is the likely cause, but that was not shown.
-- **Neither load has a result on the last build.** Both ran at idle priority, with up to nine times as much work as cores. One ended in an error of its own, and in the other all five store nodes stayed unhealthy, so calls never ended. They need a quiet machine.
+- **Its second load did not pass on those builds.** One run had a needless refusal by a `MERGE`, which 0.4.0 gives too, in a folder. In the next, a relay took over 20 s to drain while nothing in the lake moved, and one comparison was undecided. The full machine is the likely cause, but that was not shown.
+- **Two later runs gave no result.** Both ran at idle priority, with up to nine times as much work as cores. One ended in an error of its own, and in the other all five store nodes stayed unhealthy, so calls never ended.
+- **Both loads then passed on `a2c02e00`,** once each, with two relays, at normal priority and a load average of 90 to 140. Seed 981803 had 8,323 commits and 80 faults, and seed 774208 had 6,263 and 106. The carried-over check is [a little looser](reviews/loosened-tests.md#the-work-on-speed) than the first.
 - **The real 0.4.0** is refused by such tables, and its repair and vacuum ask for an upgrade and change no table: `testing/releases/test_floating_parts.py`.
 
 ## What is left
